@@ -1,14 +1,19 @@
 //! How far, and how fast, the merger's leader may fold a region that has a backlog.
 
+mod support;
+
 use std::ops::Range;
 use std::time::Duration;
 
-use meridian_log::BacklogLimiter;
-use meridian_model::{BlockNumber, Instant, Lane, LogTime, Peer, Region, Stripe, codec};
+use meridian_log::{BacklogLimiter, Calendar, ClockQuorum, Merger, RegionLog};
+use meridian_model::{
+    BlockId, BlockNumber, Date, Instant, Lane, LogTime, Origin, Peer, Region, Stripe, StripeOffset,
+    codec,
+};
 use meridian_protocol::disk::{RecoveredDisk, TapeId};
 use meridian_protocol::records::{Block, StripeGrowth, StripeLength};
 use meridian_protocol::timing::HEARTBEAT;
-use meridian_protocol::{Readiness, RegionHealth};
+use meridian_protocol::{Readiness, RegionHealth, SendIntervals};
 use meridian_replication::{DiskQueue, Tape};
 
 const BLOCKS: u64 = 30_000;
@@ -221,4 +226,40 @@ fn a_queue_that_was_there_before_does_not_slow_it_unless_it_slows_plain_writes()
         leader.set_reports(0..noisy, |report| report.queue = Duration::from_millis(200));
         assert_eq!(leader.speed_after(20), 1.25, "a queue that it may have caused is not usual");
     }
+}
+
+/// How long a lone voter takes to fold a million entries that are ready, and in how many folds.
+fn fold_a_million(is_on_credit: bool) -> (Duration, u64) {
+    let to = StripeLength { writes: StripeOffset(1_000), ..StripeLength::default() };
+    let growth = vec![StripeGrowth { stripe: Stripe(0), from: StripeLength::default(), to }];
+    let (me, disk) = (Peer::Hub { region: Region(0), lane: Lane(0) }, &mut DiskQueue::default());
+    let mut blocks = Tape::open(TapeId::Folds, &RecoveredDisk::empty(), 0);
+    blocks.extend(vec![codec::encode(&Block { growth, ..Block::default() }); 1_000], disk);
+    let mut merger = Merger::new(
+        support::group_of_one(TapeId::Folds, me, disk),
+        ClockQuorum::among([me].into_iter(), me),
+        Calendar::among([me].into_iter(), me),
+        vec![BlockId { origin: Origin::first(Region(0)), number: BlockNumber::ZERO }],
+        SendIntervals::of(&support::cluster(1)),
+        Instant::ZERO,
+    );
+    merger.calendar.own = Date::from_micros(1_800_000_000_000_000);
+    let all = BlockNumber(1_000);
+    let log = RegionLog { blocks: blocks.committed(), ready: all, limit: Some(all), is_on_credit };
+    let mut folds = Vec::new();
+    for now in (0..100_000).map(|turn| Instant::from_micros(100 * turn)) {
+        let before = merger.proposed(0).unwrap_or_default();
+        merger.tick(now, &[log], disk, &mut Vec::new());
+        support::sync(&mut merger.group, disk, now);
+        folds.extend((merger.proposed(0) > Some(before)).then_some(now));
+    }
+    assert_eq!(merger.proposed(0), Some(all));
+    (folds[folds.len() - 1] - folds[0], folds.len() as u64)
+}
+
+#[test]
+fn a_backlog_that_is_paid_for_waits_for_no_interval_and_its_folds_are_no_larger() {
+    let [(unpaid, usual_folds), (paid, folds)] = [false, true].map(fold_a_million);
+    assert!(unpaid > Duration::from_secs(1) && paid < unpaid / 10, "{unpaid:?} and {paid:?}");
+    assert_eq!(folds, usual_folds);
 }
