@@ -41,10 +41,11 @@ pub(crate) const CERTIFICATIONS_WEIGHT: u64 = 64 << 20;
 pub(crate) const FOUND_BYTES: usize = 16 << 20;
 /// With more folds at its gate, a certifier copies at once, so that its lane's stores do not wait.
 const GATED_FOLDS: u64 = 8;
-/// Verdict batches copied in one tick.
-const COPIES: usize = 64;
-/// A tick certifies folds of this much weight, and then lets the hub see to its votes and blocks.
-const TICK_WEIGHT: u64 = 4 << 20;
+/// A tick certifies or copies folds of this much weight, and then lets the hub see to its votes and
+/// blocks. That is about one fold at the peak, so a hub's turns are no longer for being behind.
+const TICK_WEIGHT: u64 = 512 << 10;
+/// What an empty fold counts for.
+const LEAST_FOLD_WEIGHT: u64 = TICK_WEIGHT / 64;
 /// Each new source sends a window of its own. Past this, they are dropped, to be sent again.
 pub(crate) const COPIES_BYTES: usize = 32 << 20;
 /// A screen request holds up every later fold, so it goes to two screens at once, and to all of
@@ -101,7 +102,6 @@ pub(super) struct CertifierDriver {
     pending: VecDeque<PendingCertification>,
     /// Verdict batches copied from other certifiers, which follow the last one on the tape.
     copies: VecDeque<Bytes>,
-    copied_this_tick: usize,
     weight_this_tick: u64,
     is_busy: bool,
     /// The head and the horizon when the certifier's latest checkpoint was started.
@@ -135,7 +135,6 @@ impl CertifierDriver {
             date: None,
             pending: VecDeque::new(),
             copies: VecDeque::new(),
-            copied_this_tick: 0,
             weight_this_tick: 0,
             is_busy: false,
             checkpointing: Default::default(),
@@ -284,7 +283,8 @@ impl CertifierDriver {
             return None;
         }
         let batch = self.certify(disk).or_else(|| self.copy(inputs))?;
-        self.weight_this_tick += batch.layout.weight.saturating_sub(self.layout.weight);
+        self.weight_this_tick +=
+            batch.layout.weight.saturating_sub(self.layout.weight).max(LEAST_FOLD_WEIGHT);
         self.copies.pop_front();
         self.window.settle(batch.horizon);
         self.date = batch.date.0.or(self.date);
@@ -297,9 +297,7 @@ impl CertifierDriver {
         let FoldInputs { folds, lane, .. } = inputs;
         let can_certify = self.pending.front().is_some_and(|next| self.can_certify(next));
         let is_full = std::mem::take(&mut self.weight_this_tick) >= TICK_WEIGHT;
-        let has_more =
-            std::mem::take(&mut self.copied_this_tick) == COPIES || is_full || can_certify;
-        self.is_busy = has_more && !self.tape.is_backed_up();
+        self.is_busy = (is_full || can_certify) && !self.tape.is_backed_up();
         self.ask_screens(now, lane, effects);
         let head = self.tape.head();
         // A hub that hears no merger leader keeps copying, or it would stop each time that it
@@ -387,9 +385,8 @@ impl CertifierDriver {
 
     fn copy(&mut self, inputs: FoldInputs<'_>) -> Option<FlatVerdictBatch> {
         let FoldInputs { folds, blocks, lane } = inputs;
-        let (record, layout) = self.next_copy(lane).filter(|_| self.copied_this_tick < COPIES)?;
+        let (record, layout) = self.next_copy(lane)?;
         let batch = FlatVerdictBatch::read(record.clone());
-        self.copied_this_tick += 1;
         let fold = self.head().fold.next();
         let is_its_own = |it: PendingCertification| {
             it.is_committed && it.certification.layout().hash == layout.hash
