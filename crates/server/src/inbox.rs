@@ -35,6 +35,8 @@ pub(crate) enum InboxItem {
     /// For a store.
     Done(Box<meridian_stores::JobDone>),
     StoreTask(StoreTask),
+    /// For a hub.
+    Returned(Box<meridian_roles::VerdictStage>),
     /// A replica's load has ended, perhaps in failure. That means nothing if it is no longer wanted.
     Loaded(Option<Box<(TapeLoad, RoleFailure)>>),
     Failed(RoleFailure),

@@ -6,24 +6,23 @@
 //! have moved on.
 //!
 //! A certification opens as soon as its fold is on the merger's tape, so that the screens answer
-//! while the voters sync. **Verdicts are made, in [`CertifierDriver::certify`], only once that same
-//! fold is committed.**
+//! while the voters sync. **It goes to the [`VerdictStage`], in [`CertifierDriver::certify`], only once
+//! that same fold is committed.** This file reads no verdict, except to recover at the start.
 
 use std::collections::VecDeque;
 use std::sync::Arc;
-use std::task::Poll;
 use std::time::Duration;
 
 use bytes::Bytes;
 use meridian_certifier::{Certification, Certifier, ConflictWindow, WindowSize, WriteFilter};
 use meridian_log::lay_out;
 use meridian_model::{
-    BlockId, Cluster, Date, FoldNumber, Index, Instant, Peer, Position, Stripe, codec,
+    BlockId, Cluster, FoldNumber, Index, Instant, LogHistory, Peer, Position, Stripe, codec,
 };
 use meridian_protocol::disk::{RecoveredDisk, TapeId};
 use meridian_protocol::flat::FlatVerdictBatch;
 use meridian_protocol::planted::Bug;
-use meridian_protocol::records::{BatchRun, FoldLayout, FoldSpan, Watermark};
+use meridian_protocol::records::{BatchRun, EpochEnd, FoldLayout, FoldSpan, Watermark};
 use meridian_protocol::{Effect, Message, ScreenRequest, ScreenResponse, SendTo, TapeMessage};
 use meridian_replication::{
     CommittedTape, DiskQueue, Follower, Publisher, RaftGroup, Tape, TapeSource,
@@ -31,6 +30,7 @@ use meridian_replication::{
 
 use super::hubs;
 use super::lane::LaneView;
+use super::verdict_stage::{FoldTask, VerdictStage};
 use crate::RoleBudget;
 
 /// How many certifications may be open, and what their folds may weigh: a round trip's worth.
@@ -41,11 +41,11 @@ pub(crate) const CERTIFICATIONS_WEIGHT: u64 = 64 << 20;
 pub(crate) const FOUND_BYTES: usize = 16 << 20;
 /// With more folds at its gate, a certifier copies at once, so that its lane's stores do not wait.
 const GATED_FOLDS: u64 = 8;
-/// A tick certifies or copies folds of this much weight, and then lets the hub see to its votes and
-/// blocks. That is about one fold at the peak, so a hub's turns are no longer for being behind.
-const TICK_WEIGHT: u64 = 512 << 10;
+/// One run of the stage certifies or copies folds of this much weight. That is about one fold at the
+/// peak, so a hub's turns are no longer for being behind.
+const RUN_WEIGHT: u64 = 512 << 10;
 /// What an empty fold counts for.
-const LEAST_FOLD_WEIGHT: u64 = TICK_WEIGHT / 64;
+const LEAST_FOLD_WEIGHT: u64 = RUN_WEIGHT / 64;
 /// Each new source sends a window of its own. Past this, they are dropped, to be sent again.
 pub(crate) const COPIES_BYTES: usize = 32 << 20;
 /// A screen request holds up every later fold, so it goes to two screens at once, and to all of
@@ -74,6 +74,12 @@ impl PendingCertification {
     }
 }
 
+struct NextFold {
+    task: FoldTask,
+    layout: FoldLayout,
+    horizon: Watermark,
+}
+
 /// What the rest of the hub holds, that certifying needs.
 #[derive(Clone, Copy)]
 pub(super) struct FoldInputs<'a> {
@@ -86,27 +92,25 @@ pub(super) struct FoldInputs<'a> {
 pub(super) struct CertifierDriver {
     cluster: Arc<Cluster>,
     window_size: WindowSize,
-    ids_kept_for: Duration,
     pub(super) tape: Tape,
     pub(super) follower: Follower,
     publisher: Publisher,
-    pub(super) core: Certifier,
+    /// The certifier's, for while the stage is lent.
+    pub(super) history: LogHistory,
+    pub(super) epoch_ends: Vec<EpochEnd>,
     window: ConflictWindow,
     filter: WriteFilter,
     /// Of the last verdict batch.
     pub(super) layout: FoldLayout,
-    horizon: Watermark,
-    /// Of the last verdict batch that has one.
-    pub(super) date: Option<Date>,
-    /// The folds after the last verdict batch.
+    /// The folds after that, which the stage has.
+    staged: VecDeque<FoldLayout>,
+    /// The folds after those.
     pending: VecDeque<PendingCertification>,
-    /// Verdict batches copied from other certifiers, which follow the last one on the tape.
+    /// Verdict batches copied from other certifiers, which also follow the staged folds.
     copies: VecDeque<Bytes>,
-    weight_this_tick: u64,
+    /// The last rebase that was offered: its source, its base and its checkpoint.
+    rebase: Option<(Peer, Index, (Index, Bytes))>,
     is_busy: bool,
-    /// The head and the horizon when the certifier's latest checkpoint was started.
-    checkpointing: (Index, FoldNumber),
-    checkpoint_step_bytes: usize,
 }
 
 impl CertifierDriver {
@@ -117,32 +121,30 @@ impl CertifierDriver {
         start: Vec<BlockId>,
         disk: &RecoveredDisk,
         budget: RoleBudget,
+        stage: &mut VerdictStage,
     ) -> Self {
         let source = |hub: Peer| TapeSource::ranked(hub, u8::from(hub.region() != me.region()));
         let sources = hubs(&cluster).filter(|hub| *hub != me).map(source);
         let taken = vec![0; start.len()];
         let mut driver = Self {
             window_size: budget.window_size,
-            ids_kept_for: budget.ids_kept_for,
             tape: Tape::open(TapeId::VerdictBatches, disk, budget.tail_bytes),
             follower: Follower::new(TapeId::VerdictBatches, sources),
             publisher: Publisher::new(TapeId::VerdictBatches),
-            core: Certifier::default(),
+            history: LogHistory::default(),
+            epoch_ends: Vec::new(),
             window: ConflictWindow::new(budget.window_size),
             filter: WriteFilter::new(cluster.stripes().len()),
             layout: FoldLayout { taken, folded: start, ..FoldLayout::default() },
-            horizon: Watermark::default(),
-            date: None,
+            staged: VecDeque::new(),
             pending: VecDeque::new(),
             copies: VecDeque::new(),
-            weight_this_tick: 0,
+            rebase: None,
             is_busy: false,
-            checkpointing: Default::default(),
-            checkpoint_step_bytes: budget.checkpoint_step_bytes,
             cluster,
         };
         let core = driver.tape.checkpoint().map(|(_, state)| Certifier::restore(state));
-        driver.recover(core.unwrap_or_default());
+        driver.recover(core.unwrap_or_default(), stage);
         driver
     }
 
@@ -155,9 +157,18 @@ impl CertifierDriver {
         Watermark { fold: self.tape.head().into(), position, hash }
     }
 
-    /// False from when the tape is reset to a checkpoint (a rebase) until the next verdict batch.
-    pub(super) fn knows_head(&self) -> bool {
-        self.tape.head() > self.tape.base()
+    /// The last fold that has gone to the stage.
+    fn last_staged(&self) -> FoldNumber {
+        self.head().fold + self.staged.len() as u64
+    }
+
+    fn staged_layout(&self) -> &FoldLayout {
+        self.staged.back().unwrap_or(&self.layout)
+    }
+
+    /// The last fold that it needs no copy of.
+    fn received(&self) -> Index {
+        (self.last_staged() + self.copies.len() as u64).into()
     }
 
     pub(super) fn approached_rate(&self, round_trip: Duration) -> Option<u64> {
@@ -177,41 +188,42 @@ impl CertifierDriver {
         retries.fold(self.publisher.wake_at(), Instant::min)
     }
 
-    pub(super) fn on_tape(
-        &mut self,
-        now: Instant,
-        from: Peer,
-        message: TapeMessage,
-        disk: &mut DiskQueue,
-    ) {
-        let have = self.tape.head() + self.copies.len() as u64;
+    pub(super) fn on_tape(&mut self, now: Instant, from: Peer, message: TapeMessage) {
+        let have = self.received();
         match message {
             TapeMessage::Records { .. }
                 if self.copies.iter().map(Bytes::len).sum::<usize>() > COPIES_BYTES => {}
             TapeMessage::Records { first, records, .. } => {
                 let last = self.copies.back().map(|copy| FoldSpan::of(copy).hash);
+                let last = last.or(self.staged.back().map(|layout| layout.hash));
                 let mut last = last.or(self.tape.committed().mark().map(|mark| mark.hash));
                 let next = self.follower.received(now, from, have, first, records).into_iter();
                 self.copies.extend(next.take_while(|it| FoldSpan::of(it).continues(&mut last)));
             }
             TapeMessage::Rebase { base, checkpoint: Some(checkpoint) } => {
-                // A fork is left for the marks to show. A rebase would wipe out the evidence.
-                if self.follower.must_rebase(now, from, have, base)
-                    && let core = Certifier::restore(&checkpoint.1)
-                    && !self.verdict_batches().is_forked_from(core.history())
-                {
-                    self.tape.rebase(base, 0, Some(checkpoint), disk);
-                    self.recover(core);
-                }
+                self.rebase = Some((from, base, checkpoint));
             }
             TapeMessage::RebaseSent { base } => self.follower.on_rebase_sent(from, have, base),
             _ => self.publisher.requested(now, from, &message),
         }
     }
 
+    /// Obeys the last rebase, if it must. That waits for the stage to be home.
+    fn rebase(&mut self, now: Instant, stage: &mut VerdictStage, disk: &mut DiskQueue) {
+        // A fork is left for the marks to show. A rebase would wipe out the evidence.
+        if let Some((from, base, checkpoint)) = self.rebase.take()
+            && self.follower.must_rebase(now, from, self.received(), base)
+            && let core = Certifier::restore(&checkpoint.1)
+            && !self.verdict_batches().is_forked_from(core.history())
+        {
+            self.tape.rebase(base, 0, Some(checkpoint), disk);
+            self.recover(core, stage);
+        }
+    }
+
     pub(super) fn on_screened(&mut self, stripe: Stripe, response: ScreenResponse) {
         let ScreenResponse { fold, term, results } = response;
-        let at = (fold - self.head().fold).checked_sub(1);
+        let at = (fold - self.last_staged()).checked_sub(1);
         let found = || self.pending.iter().map(|it| it.certification.found_bytes).sum::<usize>();
         let is_empty = results.as_ref().is_none_or(|results| results.last_writes.is_empty());
         let at = at.filter(|at| *at == 0 || is_empty || found() < FOUND_BYTES);
@@ -223,7 +235,7 @@ impl CertifierDriver {
 
     /// Opens as many certifications as there is room for, unless the next verdict batch can be
     /// copied.
-    pub(super) fn open_certifications(&mut self, inputs: FoldInputs<'_>) {
+    fn open_certifications(&mut self, inputs: FoldInputs<'_>) {
         let FoldInputs { folds, blocks, lane } = inputs;
         let committed = FoldNumber::from(folds.committed().head());
         self.review_certifications(folds, committed);
@@ -234,12 +246,14 @@ impl CertifierDriver {
         // term.
         while self.pending.len() < MAX_CERTIFICATIONS
             && !self.is_far_behind()
-            && committed >= self.head().fold
+            && committed >= self.last_staged()
         {
-            let fold = self.head().fold + self.pending.len() as u64 + 1;
-            let previous =
-                self.pending.back().map_or(&self.layout, |last| last.certification.layout());
-            let has_room = previous.weight - self.layout.weight < CERTIFICATIONS_WEIGHT;
+            let fold = self.last_staged() + self.pending.len() as u64 + 1;
+            let previous = self
+                .pending
+                .back()
+                .map_or(self.staged_layout(), |last| last.certification.layout());
+            let has_room = previous.weight - self.staged_layout().weight < CERTIFICATIONS_WEIGHT;
             let Some((term, next)) = folds.peek_uncommitted(fold).filter(|_| has_room) else {
                 return;
             };
@@ -258,7 +272,7 @@ impl CertifierDriver {
 
     /// Drops the certifications whose folds have been replaced, and notes which are committed.
     fn review_certifications(&mut self, folds: &RaftGroup, committed: FoldNumber) {
-        let certified = self.head().fold;
+        let certified = self.last_staged();
         while let Some(last) = self.pending.back().filter(|last| !last.is_committed)
             && let fold = certified + self.pending.len() as u64
             && folds.peek_uncommitted(fold).is_none_or(|(term, _)| term != last.term)
@@ -270,70 +284,91 @@ impl CertifierDriver {
         now_committed.for_each(|pending| pending.is_committed = true);
     }
 
-    /// Adds one verdict batch to the tape, if one can be had.
-    pub(super) fn next_batch(
+    /// Opens certifications, and picks the folds for the stage's next run, unless it is lent.
+    pub(super) fn next_folds(
         &mut self,
+        now: Instant,
         inputs: FoldInputs<'_>,
+        stage: Option<&mut VerdictStage>,
         disk: &mut DiskQueue,
-    ) -> Option<(FoldNumber, FlatVerdictBatch)> {
+    ) -> Vec<FoldTask> {
+        self.is_busy = false;
+        let Some(stage) = stage else {
+            self.open_certifications(inputs);
+            return Vec::new();
+        };
+        self.rebase(now, stage, disk);
+        self.open_certifications(inputs);
         if self.tape.is_backed_up() {
             disk.expedite();
-            return None;
-        } else if self.weight_this_tick >= TICK_WEIGHT {
-            return None;
+            return Vec::new();
         }
-        let batch = self.certify(disk).or_else(|| self.copy(inputs))?;
-        self.weight_this_tick +=
-            batch.layout.weight.saturating_sub(self.layout.weight).max(LEAST_FOLD_WEIGHT);
-        self.copies.pop_front();
-        self.window.settle(batch.horizon);
-        self.date = batch.date.0.or(self.date);
-        self.tape.extend([batch.record.clone()], disk);
-        (self.layout, self.horizon) = (batch.layout.clone(), batch.horizon);
-        Some((self.head().fold, batch))
+        let (mut tasks, mut weight) = (Vec::new(), 0);
+        while weight < RUN_WEIGHT
+            && let Some(NextFold { task, layout, horizon }) =
+                self.certify(disk).or_else(|| self.copy(inputs))
+        {
+            weight +=
+                layout.weight.saturating_sub(self.staged_layout().weight).max(LEAST_FOLD_WEIGHT);
+            self.window.settle(horizon);
+            self.staged.push_back(layout);
+            tasks.push(task);
+        }
+        self.open_certifications(inputs);
+        let can_certify = self.pending.front().is_some_and(|next| self.can_certify(next));
+        self.is_busy = weight >= RUN_WEIGHT || can_certify;
+        tasks
     }
 
-    pub(super) fn tick(&mut self, now: Instant, inputs: FoldInputs<'_>, effects: &mut Vec<Effect>) {
-        let FoldInputs { folds, lane, .. } = inputs;
-        let can_certify = self.pending.front().is_some_and(|next| self.can_certify(next));
-        let is_full = std::mem::take(&mut self.weight_this_tick) >= TICK_WEIGHT;
-        self.is_busy = (is_full || can_certify) && !self.tape.is_backed_up();
+    /// Adds the verdict batch of the oldest staged fold to the tape.
+    pub(super) fn append(&mut self, verdict_batch: Bytes, disk: &mut DiskQueue) -> FoldNumber {
+        self.layout = self.staged.pop_front().expect("the stage decides only what it is given");
+        self.tape.extend([verdict_batch], disk);
+        self.head().fold
+    }
+
+    /// Call it once the stage's results have been [appended](Self::append).
+    pub(super) fn keep_up_with(&mut self, stage: &VerdictStage) {
+        assert_eq!(stage.certified.fold, self.head().fold, "the stage neither skips nor repeats");
+        let (history, epoch_ends) = (stage.core.history(), stage.core.epoch_ends());
+        let outline = |it: &LogHistory| (it.end().timeline, it.length().retired);
+        if outline(history) == outline(&self.history)
+            && self.history.end().position > Position::ZERO
+        {
+            self.history.push(history.end());
+        } else {
+            self.history.clone_from(history);
+        }
+        if epoch_ends.len() != self.epoch_ends.len() {
+            self.epoch_ends = epoch_ends.to_vec();
+        }
+    }
+
+    pub(super) fn tick(
+        &mut self,
+        now: Instant,
+        folds: &RaftGroup,
+        lane: &LaneView,
+        effects: &mut Vec<Effect>,
+    ) {
         self.ask_screens(now, lane, effects);
         let head = self.tape.head();
         // A hub that hears no merger leader keeps copying, or it would stop each time that it
         // caught up.
         let is_left_out = !folds.is_current() || folds.arrived() - folds.last_index() > GATED_FOLDS;
         if self.is_behind() || is_left_out {
-            self.follower.tick(now, head + self.copies.len() as u64, head, effects);
+            self.follower.tick(now, self.received(), head, effects);
         } else {
             self.follower.pause(now, effects);
         }
         self.publisher.tick(now, &mut self.tape.committed(), effects);
     }
 
-    /// Starts a checkpoint, or goes on with one. When it is written, returns the fold after which the
-    /// verdict batches must be kept, to rebuild the window.
-    pub(super) fn checkpoint(&mut self, disk: &mut DiskQueue) -> Poll<Option<FoldNumber>> {
-        if !self.core.has_unfinished_checkpoint() {
-            if self.tape.head() <= self.checkpointed() {
-                return Poll::Ready(None);
-            }
-            self.core.start_checkpoint();
-            self.checkpointing = (self.tape.head(), self.horizon.fold);
-        }
-        let Some(state) = self.core.continue_checkpoint(self.checkpoint_step_bytes) else {
-            return Poll::Pending;
-        };
-        let (head, horizon) = self.checkpointing;
-        self.tape.set_checkpoint(head, state, disk);
-        Poll::Ready(Some(horizon))
-    }
-
     pub(super) fn checkpoint_bytes(&self) -> usize {
         self.tape.checkpoint().map_or(0, |(_, state)| state.len())
     }
 
-    fn checkpointed(&self) -> Index {
+    pub(super) fn checkpointed(&self) -> Index {
         self.tape.checkpoint().map_or(Index::ZERO, |(index, _)| *index)
     }
 
@@ -355,7 +390,7 @@ impl CertifierDriver {
         next.is_ready() && (is_synced || Bug::OutrunOwnDisk.is_planted())
     }
 
-    fn certify(&mut self, disk: &mut DiskQueue) -> Option<FlatVerdictBatch> {
+    fn certify(&mut self, disk: &mut DiskQueue) -> Option<NextFold> {
         let next = self.pending.front()?;
         if !self.can_certify(next) {
             if next.is_ready() {
@@ -363,31 +398,30 @@ impl CertifierDriver {
             }
             return None;
         }
-        let batch = self.core.certify_fold(self.pending.pop_front()?.certification);
-        if self.copies.front().is_some_and(|copy| FoldSpan::of(copy).hash != batch.layout.hash) {
+        let certification = Box::new(self.pending.pop_front()?.certification);
+        let (layout, horizon) = (certification.layout().clone(), certification.horizon);
+        if self.copies.front().is_some_and(|copy| FoldSpan::of(copy).hash != layout.hash) {
             // They are from another branch, as the marks will show.
             self.copies.clear();
         }
-        let agrees = self.copies.front().is_none_or(|copy| *copy == batch.record);
-        assert!(agrees, "all certifiers give the same verdicts");
-        Some(batch)
+        let task = FoldTask::Certify(certification, self.copies.pop_front());
+        Some(NextFold { task, layout, horizon })
     }
 
     /// The next copy, once this lane holds its batches. A region announces a position only when it
     /// has the data, so that it can serve that snapshot even if it is cut off the next moment.
-    fn next_copy(&self, lane: &LaneView) -> Option<(&Bytes, FoldLayout)> {
+    fn next_copy(&self, lane: &LaneView) -> Option<(FoldLayout, Watermark)> {
         let record = self.copies.front()?;
-        let layout: FoldLayout =
-            codec::decode_prefix(record).expect("a verdict batch starts with a layout");
+        let (layout, horizon): (FoldLayout, _) = codec::decode_prefix(record)
+            .expect("a verdict batch starts with its layout and horizon");
         let is_held = layout.runs.iter().all(|run| lane.can_serve(run.origin, &run.growth));
-        is_held.then_some((record, layout))
+        is_held.then_some((layout, horizon))
     }
 
-    fn copy(&mut self, inputs: FoldInputs<'_>) -> Option<FlatVerdictBatch> {
+    fn copy(&mut self, inputs: FoldInputs<'_>) -> Option<NextFold> {
         let FoldInputs { folds, blocks, lane } = inputs;
-        let (record, layout) = self.next_copy(lane)?;
-        let batch = FlatVerdictBatch::read(record.clone());
-        let fold = self.head().fold.next();
+        let (layout, horizon) = self.next_copy(lane)?;
+        let (task, fold) = (FoldTask::Adopt(self.copies.pop_front()?), self.last_staged().next());
         let is_its_own = |it: PendingCertification| {
             it.is_committed && it.certification.layout().hash == layout.hash
         };
@@ -396,45 +430,40 @@ impl CertifierDriver {
             self.window.extend(fold, &layout);
             // It will soon be certifying again. With a gap in its filter it would ask every screen
             // about each fold, and so stay behind.
-            let is_near = self.knows_head() && !self.is_far_behind();
+            let knows_layout = Index::from(self.last_staged()) > self.tape.base();
+            let is_near = knows_layout && !self.is_far_behind();
             let own = is_near.then(|| folds.committed().get(fold)).flatten();
-            let proposals = own.and_then(|own| lay_out(&self.layout, &own, blocks));
+            let proposals = own.and_then(|own| lay_out(self.staged_layout(), &own, blocks));
             match proposals.filter(|proposals| proposals.layout == layout) {
                 Some(proposals) => self.filter.add_fold(&proposals),
                 None => self.filter.skip_through(layout.through),
             }
         }
-        self.append_verdicts(fold, &batch);
-        Some(batch)
-    }
-
-    fn append_verdicts(&mut self, fold: FoldNumber, batch: &FlatVerdictBatch) {
-        if Index::from(fold) <= self.checkpointed() {
-            self.core.replay_writes(batch);
-        } else {
-            self.core.adopt(batch);
-        }
+        Some(NextFold { task, layout, horizon })
     }
 
     /// Rebuilds the certifier from `core`, which is the tape's checkpoint, and the verdict batches
     /// around that.
-    fn recover(&mut self, core: Certifier) {
+    fn recover(&mut self, core: Certifier, stage: &mut VerdictStage) {
+        assert!(self.staged.is_empty(), "a stage that is home has no folds");
         self.pending.clear();
         self.copies.clear();
-        self.window = ConflictWindow::new(self.window_size);
-        (self.core, self.date) = (core, None);
-        self.core.ids_kept_for = Some(self.ids_kept_for);
+        (self.window, self.history) =
+            (ConflictWindow::new(self.window_size), LogHistory::default());
         let read = |it: &Self, fold| it.verdict_batches().get(fold).map(FlatVerdictBatch::read);
-        let Some(last) = read(self, self.head().fold) else { return };
-        let after = last.horizon.fold.min(self.checkpointed().into()).max(self.tape.base().into());
+        let horizon = read(self, self.head().fold).map(|last| last.horizon).unwrap_or_default();
+        let after = horizon.fold.min(self.checkpointed().into()).max(self.tape.base().into());
+        stage.restore(core, self.checkpointed().into(), after);
         for fold in (after.next().0..=self.head().fold.0).map(FoldNumber) {
             let batch = read(self, fold).expect("it is after the base");
             self.window.advance(fold, &batch.layout, batch.horizon);
-            self.date = batch.date.0.or(self.date);
-            self.append_verdicts(fold, &batch);
+            stage.adopt(&batch);
+            self.layout = batch.layout;
         }
-        self.filter.skip_through(last.layout.through);
-        (self.layout, self.horizon) = (last.layout, last.horizon);
+        if stage.certified.is_known {
+            self.filter.skip_through(self.layout.through);
+        }
+        self.keep_up_with(stage);
     }
 
     /// The indices of the certifications that wait for a screen.
@@ -463,14 +492,14 @@ impl CertifierDriver {
     }
 
     fn ask(&self, at: usize, stripe: Stripe) -> ScreenRequest {
-        let runs_in = |pending: &PendingCertification| -> Vec<BatchRun> {
-            let runs = pending.certification.layout().runs.iter();
-            runs.filter(|run| run.growth.stripe == stripe).copied().collect()
+        let runs_in = |layout: &FoldLayout| -> Vec<BatchRun> {
+            layout.runs.iter().filter(|run| run.growth.stripe == stripe).copied().collect()
         };
+        let pending = self.pending.range(..=at).map(|it| it.certification.layout());
         ScreenRequest {
-            fold: self.head().fold + at as u64 + 1,
+            fold: self.last_staged() + at as u64 + 1,
             term: self.pending[at].term,
-            runs: self.pending.range(..=at).map(runs_in).collect(),
+            runs: self.staged.iter().chain(pending).map(runs_in).collect(),
             probes: self.pending[at].certification.probes(stripe).to_vec(),
         }
     }

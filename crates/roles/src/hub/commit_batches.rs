@@ -13,7 +13,6 @@ use meridian_model::{Cluster, FoldNumber, Index, Instant, Peer, Stripe};
 use meridian_protocol::Effect;
 use meridian_protocol::disk::TapeId;
 use meridian_protocol::flat::FlatVerdictBatch;
-use meridian_protocol::work::Work;
 use meridian_replication::{CatchUpPace, CommittedTape, Publisher, RecordSource};
 
 /// This many batches stay split after they have been sent, for a stripe that changes its source.
@@ -70,9 +69,8 @@ impl CommitBatchPublisher {
         Self { cluster, publisher, split: SplitBatches::default(), pace: CatchUpPace::default() }
     }
 
-    pub(super) fn learn(&mut self, fold: FoldNumber, batch: &FlatVerdictBatch) {
-        Work::VerdictsLearned.count(batch.verdicts.len());
-        self.split.insert(fold.into(), batch.commit_batches(&self.cluster));
+    pub(super) fn learn(&mut self, fold: FoldNumber, commit_batches: Vec<Bytes>) {
+        self.split.insert(fold.into(), commit_batches);
     }
 
     pub(super) fn tick(
@@ -162,6 +160,7 @@ mod tests {
         self, BatchRun, CommitBatch, FoldLayout, LogHash, ReplyTo, StripeGrowth, Verdict,
         VerdictBatch, Watermark,
     };
+    use meridian_protocol::work::Work;
     use meridian_protocol::{CorrelationId, Message, TapeMessage};
     use meridian_replication::{DiskQueue, Tape};
 

@@ -3,29 +3,30 @@
 
 use std::sync::Arc;
 
-use meridian_model::Cluster;
 use meridian_model::cluster::Amendment;
+use meridian_model::{Cluster, Instant};
 use meridian_protocol::Effect;
 
 use super::Hub;
+use super::lending::StageNote;
 
 impl Hub {
     pub(super) fn amend(&mut self, amendment: &Amendment) {
         self.merger.amend(|timeline| Some(self.cluster.amend(amendment, timeline).ok()?.encode()));
     }
 
-    pub(super) fn announce_configuration(&mut self, effects: &mut Vec<Effect>) {
+    pub(super) fn announce_configuration(&mut self, now: Instant, effects: &mut Vec<Effect>) {
         if let Some(logged) = self.merger.take_configured() {
             let cluster = Arc::new(Cluster::decode(logged).expect("a leader has checked it"));
-            self.configure(Arc::clone(&cluster));
+            self.configure(now, Arc::clone(&cluster));
             effects.push(Effect::Configured(cluster));
         }
     }
 
-    pub(super) fn configure(&mut self, cluster: Arc<Cluster>) {
+    pub(super) fn configure(&mut self, now: Instant, cluster: Arc<Cluster>) {
         if cluster.version() > self.cluster.version() {
             self.router.configure(&cluster);
-            self.subscribers.configure(&cluster);
+            self.stage.tell(now, StageNote::Configured(Arc::clone(&cluster)));
             self.relays.cluster = Arc::clone(&cluster);
             self.cluster = cluster;
         }

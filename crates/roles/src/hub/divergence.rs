@@ -74,7 +74,7 @@ impl Hub {
     }
 
     fn compare(&self, mark: Watermark) -> Agreement {
-        self.certifier.verdict_batches().compare_with(self.certifier.core.history(), mark)
+        self.certifier.verdict_batches().compare_with(&self.certifier.history, mark)
     }
 
     fn note_agreement(&mut self, peer: Peer, agreement: Agreement) {
@@ -88,7 +88,11 @@ impl Hub {
         if now >= self.next_heartbeat {
             self.next_heartbeat = now.next_beat(HEARTBEAT);
             self.announce_mark(now, effects);
-            self.subscribers.announce(self.region_metadata(now), effects);
+            if let Some(mut stage) = self.stage.home.take() {
+                let metadata = self.region_metadata(now, stage.subscribers.revision);
+                stage.subscribers.announce(metadata, effects);
+                self.stage.home = Some(stage);
+            }
         }
         self.disk.flush(now, effects);
     }

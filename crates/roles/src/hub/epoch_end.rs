@@ -21,8 +21,8 @@ impl Hub {
     }
 
     pub(super) fn learn_own_epoch_ends(&mut self, now: Instant) {
-        if self.certifier.core.epoch_ends().len() > self.epoch_ends.len() {
-            self.learn_epoch_ends(now, self.certifier.core.epoch_ends().to_vec());
+        if self.certifier.epoch_ends.len() > self.epoch_ends.len() {
+            self.learn_epoch_ends(now, self.certifier.epoch_ends.clone());
         }
     }
 

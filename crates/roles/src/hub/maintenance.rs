@@ -1,19 +1,13 @@
 //! A hub's checkpoints, and the trimming of its tapes behind them.
 
-use std::task::Poll;
-use std::time::Duration;
-
 use meridian_model::{FoldNumber, Instant};
 use meridian_protocol::planted::Bug;
-use meridian_protocol::records::{self, VerdictBatch};
+use meridian_protocol::records::{self, FoldLayout};
 use meridian_protocol::{DiskPressure, Effect, Message, SendTo};
 use meridian_replication::RaftGroup;
 
-use super::{Hub, hubs, replicas_of};
+use super::{Hub, VerdictStage, hubs, replicas_of};
 use crate::{LogRole, RoleBudget, neighbours};
-
-/// Between the steps of the certifier's checkpoint. Each takes about half as long.
-const CHECKPOINT_PAUSE: Duration = Duration::from_millis(1);
 
 impl LogRole for Hub {
     fn log_bytes(&self) -> u64 {
@@ -25,6 +19,14 @@ impl LogRole for Hub {
     fn set_budget(&mut self, budget: RoleBudget) {
         self.budget = budget;
     }
+
+    fn lend(&mut self) -> Option<Box<VerdictStage>> {
+        self.stage.leaving.take()
+    }
+
+    fn take_back(&mut self, now: Instant, stage: Box<VerdictStage>) {
+        self.on_stage_run(now, stage);
+    }
 }
 
 impl Hub {
@@ -34,16 +36,20 @@ impl Hub {
 
     pub(super) fn maintenance(&mut self, now: Instant, effects: &mut Vec<Effect>) {
         let (log, checkpoint) = (self.log_bytes(), self.certifier.checkpoint_bytes());
-        let is_due = match self.resume_checkpoint_at {
-            Some(at) => now >= at,
-            None => self.checkpoint_schedule.is_due(now, &self.budget, log, checkpoint),
-        };
-        if !is_due {
+        let Some(stage) = &mut self.stage.home else { return };
+        let horizon = if let Some((place, state)) = stage.checkpoint.take() {
+            self.certifier.tape.set_checkpoint(place.fold.into(), state, &mut self.disk);
+            Some(place.horizon)
+        } else if stage.checkpoint_at.is_some()
+            || !self.checkpoint_schedule.is_due(now, &self.budget, log, checkpoint)
+        {
             return;
-        }
-        let written = self.certifier.checkpoint(&mut self.disk);
-        self.resume_checkpoint_at = written.is_pending().then(|| now + CHECKPOINT_PAUSE);
-        let Poll::Ready(horizon) = written else { return };
+        } else if self.certifier.tape.head() > self.certifier.checkpointed() {
+            stage.checkpoint_at = Some(now);
+            return;
+        } else {
+            None
+        };
         self.logs.sequencer.checkpoint(&mut self.disk);
         self.merger.checkpoint(&mut self.disk);
         let Some(horizon) = horizon else { return };
@@ -79,7 +85,7 @@ impl Hub {
 
     fn trim(&mut self, through: FoldNumber) {
         let Some(verdict_batch) = self.certifier.verdict_batches().get(through) else { return };
-        let VerdictBatch { layout, .. } = records::read(&verdict_batch);
+        let layout: FoldLayout = records::read_prefix(&verdict_batch);
         for (mirror, folded) in self.logs.mirrors.iter_mut().zip(layout.folded) {
             match mirror {
                 Some(mirror) => mirror.tape.trim(folded.number.into(), &mut self.disk),

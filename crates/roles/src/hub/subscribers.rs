@@ -6,7 +6,8 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-use meridian_model::{Cluster, HistoryLength, Instant, Outcome, Peer, Region, Timeline};
+use meridian_certifier::Certifier;
+use meridian_model::{Cluster, HistoryLength, Instant, Outcome, Peer, Position, Region, Timeline};
 use meridian_protocol::flat::FlatVerdict;
 use meridian_protocol::records::Watermark;
 use meridian_protocol::timing::HEARTBEAT;
@@ -15,7 +16,7 @@ use meridian_protocol::{
     SendIntervals, SendTo,
 };
 
-use super::certifier_driver::CertifierDriver;
+use super::verdict_stage::Certified;
 use crate::rate_meter::RateMeter;
 
 /// A gateway not heard from for this long is forgotten.
@@ -140,7 +141,8 @@ impl GatewaySubscriptions {
         &mut self,
         now: Instant,
         mut metadata: RegionMetadata,
-        certifier: &CertifierDriver,
+        (certified, fresh_from): (&Certified, Position),
+        core: &Certifier,
         effects: &mut Vec<Effect>,
     ) {
         self.gateways.retain(|_, subscriber| now - subscriber.heard < LEASE);
@@ -149,7 +151,7 @@ impl GatewaySubscriptions {
         let has_changed = self.metadata.as_ref() != Some(&metadata);
         self.revision.1 += u64::from(has_changed);
         metadata.revision = self.revision;
-        let head = certifier.head();
+        let head = certified.head();
         let decided_per_s = self.decided.per_s(now).max(1.0);
         let Self { beat, lane, lanes, .. } = *self;
         for (number, subscriber) in &mut self.gateways {
@@ -165,27 +167,27 @@ impl GatewaySubscriptions {
                 true => (sent_at + beat).next_beat_at(beat * lanes, beat * lane),
                 false => now,
             };
-            if certifier.knows_head() && (is_due || now >= send_at) {
+            if certified.is_known && (is_due || now >= send_at) {
                 subscriber.last_sent = (head, now);
                 if !subscriber.verdicts.is_empty() {
                     subscriber.last_verdict = Some(now);
                 }
                 let progress = CertifierProgress {
                     head,
-                    history: certifier.core.history().since(subscriber.known, head.position).into(),
-                    timeline: certifier.layout.timeline,
+                    history: core.history().since(subscriber.known, head.position).into(),
+                    timeline: certified.layout.timeline,
                     may_be_restored: self
                         .live_timeline
-                        .is_none_or(|it| certifier.layout.timeline < it),
-                    entries: certifier.layout.entries(),
-                    time: certifier.layout.time,
-                    date: certifier.date,
-                    fresh_from: certifier.fresh_from(),
-                    is_imported: certifier.core.is_imported(),
-                    restore: certifier.core.restored().map(Box::new),
-                    folded: certifier.layout.folded.clone(),
-                    closed: certifier.layout.closed.clone(),
-                    generations: certifier.layout.generations.clone(),
+                        .is_none_or(|it| certified.layout.timeline < it),
+                    entries: certified.layout.entries(),
+                    time: certified.layout.time,
+                    date: certified.date,
+                    fresh_from,
+                    is_imported: core.is_imported(),
+                    restore: core.restored().map(Box::new),
+                    folded: certified.layout.folded.clone(),
+                    closed: certified.layout.closed.clone(),
+                    generations: certified.layout.generations.clone(),
                     queue: self.queue,
                     index_queue_ms: self.index_queue.as_millis().try_into().unwrap_or(u16::MAX),
                     verdicts_per_mille: (1e3 * subscriber.decided.per_s(now) / decided_per_s)
@@ -193,7 +195,7 @@ impl GatewaySubscriptions {
                     verdicts: std::mem::take(&mut subscriber.verdicts),
                 };
                 effects.send(gateway, Message::Progress(progress));
-            } else if certifier.knows_head() {
+            } else if certified.is_known {
                 self.wake_at = self.wake_at.min(send_at);
             }
             if is_due {

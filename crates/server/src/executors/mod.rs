@@ -118,6 +118,15 @@ impl Executor {
     }
 }
 
+/// Whether this is a hub whose share of its node is more than one core.
+pub(crate) fn has_certifier_thread(cluster: &Cluster, role: Peer) -> bool {
+    let has_cores = |host: usize| {
+        let kinds = kinds_of_work(&Vec::from_iter(cluster.hosted_by(host)));
+        cluster.nodes()[host].cores.is_none_or(|cores| usize::from(cores) > kinds)
+    };
+    matches!(role, Peer::Hub { .. }) && cluster.host(role).is_some_and(has_cores)
+}
+
 fn kinds_of_work(roles: &[Peer]) -> usize {
     let kind = |peer: &Peer| match peer {
         Peer::Gateway { .. } => "gateway",

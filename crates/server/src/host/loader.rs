@@ -1,8 +1,8 @@
 //! Reads a replica's old records away from the thread that votes.
 //!
 //! All the replicas of one executor share one loader thread, which does their reads in order, one at a
-//! time, and at a lower priority. So however many readers are behind, on however many tapes, the
-//! executor is given no more to send than that one thread can read.
+//! time. So however many readers are behind, on however many tapes, the executor is given no more to
+//! send than that one thread can read. It has the roles' priority, since a quorum may wait for it.
 
 use std::ops::RangeInclusive;
 use std::sync::{Arc, mpsc};
@@ -11,7 +11,6 @@ use meridian_model::Index;
 use meridian_protocol::disk::{TapeId, TapeLoad, TapeReader, TapeRecord};
 use meridian_storage::failure::{catch, spawn_thread};
 
-use crate::executors::lower_priority;
 use crate::inbox::{Inbox, InboxItem};
 
 thread_local! {
@@ -22,7 +21,6 @@ thread_local! {
 fn start_loader() -> mpsc::Sender<(HostedReader, TapeLoad)> {
     let (sender, loads) = mpsc::channel::<(HostedReader, TapeLoad)>();
     spawn_thread("loader", move || {
-        lower_priority();
         loads.iter().for_each(|(reader, load)| reader.perform(load));
     });
     sender

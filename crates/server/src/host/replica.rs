@@ -7,13 +7,15 @@ use meridian_model::{Instant, Peer};
 use meridian_protocol::disk::RecoveredDisk;
 use meridian_protocol::timing::HEARTBEAT;
 use meridian_protocol::{BootId, Input, Role};
-use meridian_roles::{Hub, LogRole, StripeReplica};
+use meridian_roles::{Hub, LogRole, RoleBudget, StripeReplica};
 use meridian_storage::failure::{RoleFailure, catch};
 use meridian_storage::log::LogStore;
 
+use super::certifier::CertifierThread;
 use super::loader::HostedReader;
 use super::role::{HostedRole, RoleHost};
 use super::scrub::Scrubber;
+use crate::executors::has_certifier_thread;
 use crate::folder::has_peers;
 use crate::inbox::InboxItem;
 
@@ -21,6 +23,7 @@ pub(super) struct HostedReplica {
     role: Box<dyn LogRole + Send>,
     disk: LogStore,
     scrubber: Scrubber,
+    certifier: Option<CertifierThread>,
     host: Arc<RoleHost>,
     next_budget: Instant,
 }
@@ -42,6 +45,8 @@ impl HostedRole for HostedReplica {
         found.identity.is_complete &= !host.was_resumed.load(Ordering::Relaxed);
         let (cluster, budget, now) =
             (host.cluster(), host.resources.budget(host.me), host.clock.now());
+        let has_certifier_thread = has_certifier_thread(&cluster, host.me);
+        let budget = RoleBudget { has_certifier_thread, ..budget };
         let role = catch(|| -> Box<dyn LogRole + Send> {
             match host.me {
                 Peer::Hub { .. } => Box::new(Hub::new(cluster, host.me, boot, found, budget, now)),
@@ -51,7 +56,16 @@ impl HostedRole for HostedReplica {
         match role {
             Ok(role) => {
                 let scrubber = Scrubber::start(&host.inbox, disk.scrub());
-                Ok(Self { role, disk, scrubber, host: Arc::clone(host), next_budget: now })
+                let certifier =
+                    has_certifier_thread.then(|| CertifierThread::start(Arc::clone(host)));
+                Ok(Self {
+                    role,
+                    disk,
+                    scrubber,
+                    certifier,
+                    host: Arc::clone(host),
+                    next_budget: now,
+                })
             }
             // The log's threads must have closed the folder before it is set aside.
             Err(failure) => {
@@ -63,6 +77,18 @@ impl HostedRole for HostedReplica {
 
     fn role(&mut self) -> &mut dyn Role {
         &mut *self.role
+    }
+
+    fn take(&mut self, now: Instant, item: InboxItem) {
+        if let InboxItem::Returned(stage) = item {
+            self.role.take_back(now, stage);
+        }
+    }
+
+    fn dispatch(&mut self) {
+        if let Some(stage) = self.role.lend() {
+            self.certifier.as_ref().expect("a hub lends only if it has the thread").run(stage);
+        }
     }
 
     fn catch_up(&mut self, now: Instant) -> bool {
@@ -79,6 +105,7 @@ impl HostedRole for HostedReplica {
 
     fn close(self) {
         drop(self.role);
+        self.certifier.into_iter().for_each(CertifierThread::stop);
         self.scrubber.stop();
         self.disk.close();
     }

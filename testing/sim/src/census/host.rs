@@ -256,6 +256,13 @@ impl CensusHost {
             self.take(pid, now, input, &mut effects);
         }
         self.roles[pid].hosted.role().step(now, Input::Tick, &mut effects);
+        while let SimRole::Log(hub) = &mut self.roles[pid].hosted
+            && let Some(mut stage) = hub.lend()
+        {
+            stage.run(now, &mut effects);
+            hub.take_back(now, stage);
+            hub.step(now, Input::Tick, &mut effects);
+        }
         for effect in effects {
             match effect {
                 Effect::HopTime(..) | Effect::Configured(_) => {}

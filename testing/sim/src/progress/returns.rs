@@ -7,7 +7,7 @@ use std::cell::{Cell, RefCell};
 use std::collections::VecDeque;
 use std::rc::Rc;
 
-use meridian_model::api::{Call, Reply};
+use meridian_model::api::{Ack, Call, Reply};
 use meridian_model::{Outcome, Position, Read, Selection, Value, WriteTarget};
 use meridian_protocol::AdminCommand;
 use meridian_protocol::status::Status;
@@ -15,7 +15,7 @@ use meridian_protocol::status::Status;
 use super::*;
 use crate::clients::{set, transact};
 use crate::failover::leaders;
-use crate::load::{TIMEOUT, set_serial, shipment};
+use crate::load::{TIMEOUT, serial_write, set_serial, shipment};
 use crate::tasks::TaskHandle;
 use crate::world::{CoreUse, Prices, World};
 
@@ -70,6 +70,7 @@ struct Aftermath {
     most_reads_in_turns: u32,
     /// Of a hub that was struck.
     own_longest_turn: Duration,
+    own_longest_loan: Duration,
     longest_wait: Duration,
     failed: usize,
     /// From the start: how many more verdicts there were than transactions.
@@ -152,8 +153,9 @@ impl Peak {
         it.longest_turn = after.iter().map(|it| it.longest_turn).max().unwrap();
         it.most_reads_in_turns = after.iter().map(|it| it.reads_in_turns).max().unwrap();
         let own = hubs(&sim).into_iter().filter(|hub| struck.contains(hub));
-        let own = own.map(|hub| sim.world().take_core_use(hub).longest_turn);
-        it.own_longest_turn = own.max().unwrap_or_default();
+        let own = Vec::from_iter(own.map(|hub| sim.world().take_core_use(hub)));
+        it.own_longest_turn = own.iter().map(|it| it.longest_turn).max().unwrap_or_default();
+        it.own_longest_loan = own.iter().map(|it| it.longest_loan).max().unwrap_or_default();
         it.longest_wait = since().flatten().max().unwrap();
         it.failed = since().filter(Option::is_none).count();
         it.repeats = verdicts.saturating_sub(waits.len());
@@ -201,6 +203,31 @@ fn a_leading_hub_that_was_killed_returns_harmlessly() {
 #[test]
 fn a_hub_returns_harmlessly_though_every_old_record_waits_for_a_disk() {
     hub_returns(COLD_DISKS, World::crash, World::restart);
+}
+
+/// One verdict takes every hub twice the silence for which a leader is replaced.
+#[test]
+fn ordering_goes_on_while_every_certifier_is_held_up() {
+    tell(0, SimPlan::machine_per_lane(), async move |sim| {
+        let prices = Prices { per_verdict_learned: Duration::from_millis(700), ..PRICES };
+        hubs(sim).into_iter().for_each(|hub| sim.world().add_core(vec![hub], prices));
+        let (gateway, before) = (gateway(sim, CENTRAL), leaders(sim));
+        let (caller, position) = (sim.clone(), sim.world().status(gateway).unwrap().position());
+        let slow = sim.spawn(async move {
+            caller.ask(gateway, transaction(0, position, Bulk::Read), TIMEOUT).await.unwrap();
+        });
+        for serial in 1..40 {
+            let write = serial_write(shipment(serial), serial, None, Ack::Regional);
+            assert!(sim.ask(gateway, write, LONGEST_WAIT).await.is_some(), "write {serial} waited");
+            sim.sleep(Duration::from_millis(20)).await;
+        }
+        sim.join(&[slow]).await;
+        assert_eq!(leaders(sim), before);
+        for used in hubs(sim).into_iter().map(|hub| sim.world().take_core_use(hub)) {
+            assert!(used.longest_loan >= prices.per_verdict_learned, "{used:?}");
+            assert!(used.longest_turn < Duration::from_millis(1), "{used:?}");
+        }
+    });
 }
 
 #[test]

@@ -41,7 +41,8 @@ impl World {
         match (&mut self.processes[pid].volatile, arrival) {
             (None, ProcessInput::Call(id, _)) => self.hang_up(id, Code::Unavailable),
             (None, _) => {}
-            (Some(volatile), ProcessInput::Done(boot, _)) if boot != volatile.boot => {}
+            (Some(volatile), ProcessInput::Done(boot, _) | ProcessInput::Returned(boot, ..))
+                if boot != volatile.boot => {}
             (Some(volatile), arrival) => {
                 volatile.inbox.push(arrival);
                 self.make_runnable(pid);
@@ -98,6 +99,7 @@ impl World {
             }
         }
         self.observe(pid);
+        self.borrow_stage(pid);
         self.start_loads(pid);
         self.hand_out_jobs(pid);
         self.finish_calls(pid);
@@ -127,6 +129,7 @@ impl World {
                     }
                     hosted.role().step(now, input, &mut effects);
                 }
+                (ProcessInput::Returned(_, stage), SimRole::Log(hub)) => hub.take_back(now, stage),
                 (ProcessInput::Done(_, done), SimRole::Store(replica, _)) => {
                     replica.done(now, *done)
                 }
@@ -159,7 +162,7 @@ impl World {
         effects
     }
 
-    fn send(&mut self, pid: Pid, to: Peer, mut message: Message) {
+    pub(super) fn send(&mut self, pid: Pid, to: Peer, mut message: Message) {
         let (now, Some(receiver)) = (self.now(), self.route(pid, to)) else { return };
         if self.processes[receiver].misses(&message) {
             return;

@@ -9,6 +9,7 @@ mod disk;
 mod event_queue;
 mod hosting;
 mod injection;
+mod lending;
 mod loading;
 mod network;
 mod nodes;
@@ -67,6 +68,7 @@ enum SimEvent {
     /// Its `wake_at` may have come.
     Alarm(Pid),
     Synced(Pid, BootId, SyncId),
+    RunStage(Pid, BootId, Box<meridian_roles::VerdictStage>),
     Load(Pid, Box<TapeLoad>),
     /// One of a store's threads takes up a job.
     Work(Pid, BootId, Box<StoreJob>),
@@ -216,6 +218,7 @@ impl World {
                 SimEvent::CoreFree(core) => self.pass_core_on(core),
                 SimEvent::Alarm(pid) => self.alarm(pid),
                 SimEvent::Synced(pid, boot, sync) => self.synced(pid, boot, sync),
+                SimEvent::RunStage(pid, boot, stage) => self.run_stage(pid, boot, stage),
                 SimEvent::Load(pid, load) => self.finish_load(pid, &load),
                 SimEvent::Work(pid, boot, job) => self.work(pid, boot, *job),
                 SimEvent::Boot(pid) => self.boot(pid),

@@ -10,7 +10,7 @@ use meridian_protocol::disk::TapeId;
 use meridian_protocol::status::Status;
 use meridian_protocol::{BootId, Input, Message, Role, TapeMessage};
 use meridian_roles::gateway::{CallId, Gateway};
-use meridian_roles::{Hub, StripeReplica};
+use meridian_roles::{Hub, LogRole, RoleBudget, StripeReplica, VerdictStage};
 use meridian_stores::{
     JobDone, Medium, MemoryDisk, Recipes, Spool, Store, StoreError, StoreReplica, StoreSpec,
 };
@@ -31,10 +31,11 @@ pub(super) enum ProcessInput {
     Message(Peer, Option<LogId>, Message),
     Call(CallId, Box<(CallRequest, CallContext)>),
     Done(BootId, Box<JobDone>),
+    Returned(BootId, Box<VerdictStage>),
 }
 
 pub(crate) enum SimRole {
-    Log(Box<dyn Role>),
+    Log(Box<dyn LogRole>),
     Store(Box<StoreReplica>, Arc<dyn Store>),
     Gateway(Box<Gateway>),
 }
@@ -184,6 +185,8 @@ impl SimProcess {
         let disk = self.tapes.recover();
         Ok(match me {
             Peer::Hub { .. } => {
+                let has_certifier_thread = !(plan.tiny && boot.0.is_multiple_of(3));
+                let budget = RoleBudget { has_certifier_thread, ..budget };
                 SimRole::Log(Box::new(Hub::new(cluster, me, boot, disk, budget, now)))
             }
             Peer::Stripe { .. } => {

@@ -33,6 +33,8 @@ pub(crate) struct Prices {
 #[derive(Clone, Copy, Debug, Default)]
 pub(crate) struct CoreUse {
     pub(crate) longest_turn: Duration,
+    /// Of a hub's second thread, which has a core to itself. The verdicts are of both threads.
+    pub(crate) longest_loan: Duration,
     pub(crate) reads_in_turns: u32,
     pub(crate) verdicts_learned: usize,
     pub(crate) verdicts_split: usize,
@@ -47,11 +49,15 @@ pub(super) struct SharedCore {
 }
 
 impl Prices {
+    fn of_verdicts(&self, [learned, split]: [usize; 2]) -> Duration {
+        self.per_verdict_learned * learned as u32 + self.per_verdict_split * split as u32
+    }
+
     fn of(&self, input: &ProcessInput) -> Duration {
         match input {
             ProcessInput::Call(..) => self.per_call,
             ProcessInput::Message(.., it) => INPUT + self.per_byte * codec::encoded_len(it) as u32,
-            ProcessInput::Input(_) | ProcessInput::Done(..) => INPUT,
+            ProcessInput::Input(_) | ProcessInput::Done(..) | ProcessInput::Returned(..) => INPUT,
         }
     }
 }
@@ -84,6 +90,21 @@ impl World {
         self.core_of(self.processes[pid].peer).map(|it| self.cores[it].prices).unwrap_or_default()
     }
 
+    /// Returns how long the work takes.
+    pub(super) fn on_second_thread(&mut self, pid: Pid, work: impl FnOnce()) -> Duration {
+        take_verdict_counts();
+        work();
+        let [learned, split] = take_verdict_counts();
+        let turn = TURN + self.prices_of(pid).of_verdicts([learned, split]);
+        if let Some(core) = self.core_of(self.processes[pid].peer) {
+            let used = &mut self.cores[core].used;
+            used.longest_loan = used.longest_loan.max(turn);
+            used.verdicts_learned += learned;
+            used.verdicts_split += split;
+        }
+        turn
+    }
+
     pub(super) fn await_core(&mut self, pid: Pid) {
         let process = &self.processes[pid];
         let Some(core) = self.core_of(process.peer).filter(|_| process.paused == 0) else {
@@ -110,8 +131,7 @@ impl World {
             + for_inputs
             + prices.per_read * read.in_turns
             + prices.per_byte_read * read.bytes as u32
-            + prices.per_verdict_learned * learned as u32
-            + prices.per_verdict_split * split as u32;
+            + prices.of_verdicts([learned, split]);
         self.queue.after(turn, SimEvent::CoreFree(core));
         let used = &mut self.cores[core].used;
         used.longest_turn = used.longest_turn.max(turn);

@@ -1,0 +1,209 @@
+//! The stage of a hub that handles verdicts: it makes or adopts them, splits them among the stripes,
+//! sends them to the gateways, and encodes the certifier's checkpoints.
+//!
+//! It has no disk, timer or inbox, and shares nothing. The hub gives it folds, and then
+//! [runs it or lends it](super::lending) to another thread. Either way it takes the same folds in
+//! the same order, so verdicts remain a function of the log.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use bytes::Bytes;
+use meridian_certifier::{Certification, Certifier, TurnScheduler};
+use meridian_model::api::IdempotencyKey;
+use meridian_model::{Cluster, Date, FoldNumber, Instant, Outcome, Peer, Position};
+use meridian_protocol::flat::FlatVerdictBatch;
+use meridian_protocol::records::{FoldLayout, ReplyTo, Watermark};
+use meridian_protocol::work::Work;
+use meridian_protocol::{BootId, Effect, RegionMetadata};
+
+use super::subscribers::GatewaySubscriptions;
+use crate::RoleBudget;
+
+/// Between the steps of the certifier's checkpoint. Each takes about half as long.
+const CHECKPOINT_PAUSE: Duration = Duration::from_millis(1);
+
+/// How a committed fold gets its verdicts.
+pub(super) enum FoldTask {
+    /// With another certifier's verdict batch, if that has arrived.
+    Certify(Box<Certification>, Option<Bytes>),
+    Adopt(Bytes),
+}
+
+/// How far the stage has got.
+#[derive(Default)]
+pub(super) struct Certified {
+    pub fold: FoldNumber,
+    /// False from a rebase until the next verdict batch. The rest is then from before.
+    pub is_known: bool,
+    pub layout: FoldLayout,
+    pub horizon: Watermark,
+    /// Of the last verdict batch that has one.
+    pub date: Option<Date>,
+}
+
+impl Certified {
+    pub(super) fn head(&self) -> Watermark {
+        Watermark { fold: self.fold, position: self.layout.through, hash: self.layout.hash }
+    }
+}
+
+/// What the rest of the hub knows, for one run.
+pub(super) struct RunInputs {
+    pub folds: Vec<FoldTask>,
+    pub metadata: RegionMetadata,
+    pub fresh_from: Position,
+    pub leads_sequencer: bool,
+}
+
+/// One fold's results, already encoded.
+pub(super) struct DecidedFold {
+    pub verdict_batch: Bytes,
+    /// For each stripe.
+    pub commit_batches: Vec<Bytes>,
+}
+
+#[derive(Clone, Copy)]
+pub(super) struct CheckpointPlace {
+    pub fold: FoldNumber,
+    /// The verdict batches after this one must be kept, to rebuild the window.
+    pub horizon: FoldNumber,
+}
+
+pub struct VerdictStage {
+    cluster: Arc<Cluster>,
+    budget: RoleBudget,
+    pub(super) me: Peer,
+    pub(super) core: Certifier,
+    /// The fold of the checkpoint that `core` started from.
+    restored: FoldNumber,
+    pub(super) certified: Certified,
+    pub(super) subscribers: GatewaySubscriptions,
+    pub(super) turns: TurnScheduler,
+    pub(super) is_review_due: bool,
+    /// Yet to be announced.
+    pub(super) window_rate: Option<u64>,
+    pub(super) inputs: Option<RunInputs>,
+    /// When the next step of a checkpoint is due, if one is wanted.
+    pub(super) checkpoint_at: Option<Instant>,
+    checkpointing: Option<CheckpointPlace>,
+    /// What the hub has yet to take.
+    pub(super) decided: Vec<DecidedFold>,
+    pub(super) checkpoint: Option<(CheckpointPlace, Bytes)>,
+}
+
+impl VerdictStage {
+    pub(super) fn new(cluster: Arc<Cluster>, me: Peer, boot: BootId, budget: RoleBudget) -> Self {
+        Self {
+            budget,
+            me,
+            core: Certifier::default(),
+            restored: FoldNumber::ZERO,
+            certified: Certified::default(),
+            subscribers: GatewaySubscriptions::new(&cluster, me, boot),
+            turns: TurnScheduler::new(me.region()),
+            is_review_due: false,
+            window_rate: None,
+            inputs: None,
+            checkpoint_at: None,
+            checkpointing: None,
+            decided: Vec::new(),
+            checkpoint: None,
+            cluster,
+        }
+    }
+
+    /// Call it once for each [loan](crate::LogRole::lend). Its effects are all sends, from the hub.
+    pub fn run(&mut self, now: Instant, effects: &mut Vec<Effect>) {
+        let RunInputs { folds, metadata, fresh_from, leads_sequencer } =
+            self.inputs.take().expect("the hub prepares each run");
+        folds.into_iter().for_each(|task| self.decide(now, task));
+        self.subscribers.tick(now, metadata, (&self.certified, fresh_from), &self.core, effects);
+        if std::mem::take(&mut self.is_review_due) {
+            self.announce_hot_fields(now, leads_sequencer, effects);
+        }
+        self.announce_filling_window(leads_sequencer, effects);
+        self.send_turn_signals(now, leads_sequencer, effects);
+        // Verdicts leave when the run ends, so a step waits for a run that has none, if one comes.
+        let grace = if self.decided.is_empty() { Duration::ZERO } else { CHECKPOINT_PAUSE };
+        if self.checkpoint_at.is_some_and(|at| now >= at + grace) {
+            self.continue_checkpoint(now);
+        }
+    }
+
+    pub(super) fn wake_at(&self) -> Instant {
+        let checkpoint = self.checkpoint_at.unwrap_or(Instant::NEVER);
+        self.subscribers.wake_at.min(self.turns.wake_at()).min(checkpoint)
+    }
+
+    /// Starts again after `base`, from a checkpoint of the fold `restored`.
+    pub(super) fn restore(&mut self, core: Certifier, restored: FoldNumber, base: FoldNumber) {
+        (self.core, self.restored) = (core, restored);
+        self.core.ids_kept_for = Some(self.budget.ids_kept_for);
+        (self.certified.fold, self.certified.is_known, self.certified.date) = (base, false, None);
+        (self.checkpoint_at, self.checkpointing, self.checkpoint) = (None, None, None);
+    }
+
+    /// Takes the next verdict batch as it is, and tells nobody.
+    pub(super) fn adopt(&mut self, batch: &FlatVerdictBatch) {
+        if self.certified.fold < self.restored {
+            self.core.replay_writes(batch);
+        } else {
+            self.core.adopt(batch);
+        }
+        self.pass(batch);
+    }
+
+    /// Answers a resend if its first verdict is known, and returns whether it has.
+    pub(super) fn answer_resend(&mut self, caller: ReplyTo, key: &IdempotencyKey) -> bool {
+        // After a start or a rebase the checkpoint is ahead of the head, which names the branch.
+        let is_passed = |it: &Outcome| it.position() <= self.certified.layout.through;
+        let first = self.core.first_outcome(key).filter(|it| it.as_ref().is_ok_and(is_passed));
+        first.is_some_and(|it| {
+            self.subscribers.queue_verdict(caller.gateway, caller.correlation_id, it)
+        })
+    }
+
+    fn decide(&mut self, now: Instant, task: FoldTask) {
+        let batch = match task {
+            FoldTask::Certify(certification, copy) => {
+                let batch = self.core.certify_fold(*certification);
+                let agrees = copy.is_none_or(|copy| copy == batch.record);
+                assert!(agrees, "all certifiers give the same verdicts");
+                self.pass(&batch);
+                batch
+            }
+            FoldTask::Adopt(record) => {
+                let batch = FlatVerdictBatch::read(record);
+                self.adopt(&batch);
+                batch
+            }
+        };
+        let commit_batches = batch.commit_batches(&self.cluster);
+        Work::VerdictsLearned.count(batch.verdicts.len());
+        self.turns.learn(now, &batch, &self.core);
+        self.subscribers.learn(now, batch.verdicts);
+        self.decided.push(DecidedFold { verdict_batch: batch.record, commit_batches });
+    }
+
+    fn pass(&mut self, batch: &FlatVerdictBatch) {
+        self.certified = Certified {
+            fold: self.certified.fold.next(),
+            is_known: true,
+            layout: batch.layout.clone(),
+            horizon: batch.horizon,
+            date: batch.date.0.or(self.certified.date),
+        };
+    }
+
+    fn continue_checkpoint(&mut self, now: Instant) {
+        if !self.core.has_unfinished_checkpoint() {
+            self.core.start_checkpoint();
+            let Certified { fold, horizon, .. } = self.certified;
+            self.checkpointing = Some(CheckpointPlace { fold, horizon: horizon.fold });
+        }
+        let state = self.core.continue_checkpoint(self.budget.checkpoint_step_bytes);
+        self.checkpoint_at = state.is_none().then(|| now + CHECKPOINT_PAUSE);
+        self.checkpoint = self.checkpointing.zip(state);
+    }
+}
