@@ -30,11 +30,13 @@ Longer positions later redrew the one seed of `two_larger_backlogs_fit_on_smalle
 
 All 13 seeds then passed. So did `a_region_with_smaller_disks_rejoins_beside_two_other_backlogs`, which had been expected to fail; it was run with its one seed only.
 
+That was luck: seeds 2 to 5 failed, and so did seed 1 once reads took time. The small region opened first, and was then the only one that the backlogs waited for, so two regions stayed closed for minutes.
+A region that stands still for 10 s is now passed over if any quorum is ready, open or not. With that, three seeds of five passed. In the other two it took a little at each trim, which restarted the 10 s. That no longer
+counts for a lone open region that is short of room, and those two then merged in about 60 s. The price is that the small region closes again while it catches up.
+
 ## Not fixed yet
 
 - If the log cannot go on without it, as when the third region is down, a replica must still take whatever is folded, and can overflow.
-- If it opens while the others still have backlogs, those pass through its disks a part for each two windows. Four times its disk takes
-  about four minutes, and the others stay closed meanwhile. Going faster would close the one region that is open.
 - If it is being rebuilt while another region's stores are down, it waits for those. Its own are seeded ahead of its full replicas, which therefore cannot confirm them, and so cannot count them as the second
   copy that a trim needs. An independent review also saw a rebuild on an eighth of the disks take over 60 s under steady load, with every store up; we have not looked into why.
 - While [failover](../faster-failover.md) was being changed, seed 3 of `a_region_with_a_quarter_of_the_disks_rejoins` once left one replica over its budget on an idle log, with its own region's merged batches untrimmed.
