@@ -146,7 +146,7 @@ fn a_region_with_a_quarter_of_the_disks_rejoins() {
     (1..=8).for_each(|seed| rejoin_with_smaller_disks(seed, 4));
 }
 
-/// West opens first, and the others' backlogs are then merged only as fast as its disks allow.
+/// West opens first, and must not keep the others closed while their backlogs pass through its disks.
 #[test]
 fn a_region_with_smaller_disks_rejoins_beside_two_other_backlogs() {
     let mut plan = small_disks();
