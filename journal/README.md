@@ -45,7 +45,7 @@ Triples are east / central / west, in ms. The least that physics allows a commit
 - [faster-failover](faster-failover.md): closed connections, and a timeout that follows a peer's pace.
 - [dialling-and-stopping](dialling-and-stopping.md): names that hang, addresses that are silent, and a stop that drains.
 - [reported-capacity](reported-capacity.md): one allocator in place of twelve controllers. *Built, measured and taken out again.*
-- [a-hub-in-stages](a-hub-in-stages.patch): certifying on a second thread, with its entry. *A patch that has not yet run on real processes.*
+- [a-hub-in-stages](a-hub-in-stages.md): a hub certifies and reads old records away from the thread that votes.
 - [flat-transactions](flat-transactions.md): transactions are certified where they lie.
 - [window-weight](window-weight.md): a conflict window of any size. *Not kept.*
 - [unpack-once](unpack-once.md): a batch is unpacked once, and its format stays.
