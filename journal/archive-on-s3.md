@@ -46,4 +46,18 @@ under each of three budgets, for nine round trips. A cache of directories would 
 
 `testing/interop/measure_archive.py BINARY s3 60` ran once, with the debug build, on a machine with over three runnable threads for each core. The writers reached only 29,400 writes a second of the 50,000 asked for.
 The archive was never more than 1,182 entries behind, with at most 362,000 unsaved. Pages took 1.1 to 1.7 s, through a Python proxy that opens a connection for each request.
-So neither 50,000 writes a second nor 500 ms has been shown.
+So neither 50,000 writes a second nor 500 ms was shown by that run.
+
+## A cache of parts
+
+Each larger budget fetched a page's directories and row groups again. An archive now caches the parts that histories fetch. The measurement changed too: a relay adds the delay and keeps connections open, and each page
+is of another entity, so that none is cached whole. What the cache gains apart from the relay was not measured.
+
+`measure_archive.py BINARY s3 30` ran once, with the release build, on 32 cores that it shared with a restore:
+
+| | |
+|---|---|
+| writes a second, for 30 s | 50,037 |
+| most entries unapplied, and unsaved | 5,373 and 231,005 |
+| the first page of 100 changes in 100 objects, with the writers stopped | 365 ms |
+| eight more, whose directories were cached | 143 to 213 ms |

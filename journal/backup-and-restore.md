@@ -38,5 +38,21 @@ Only the chosen design was built, so the other options were weighed by reading a
 
 Between the first row and the others, a recipient stopped decoding imported objects, which have no postings, and a donor began to read for several recipients at once.
 
-A restore of ten million entities in a minute has not been shown, and one shard probably misses it. In the first run its three stages came one after another: 24 s to stage the objects, 27 s for the
-stores to spool the import, and 15 s to load it. Next to try: let a replay feed `Store::import` with no spool, and stage with no sync for each 512 KiB.
+In the first run the three stages came one after another: 24 s to stage the objects, 27 s for the stores to spool the import, and 15 s to load it.
+
+A profile of the CPU was flat. Reading the code showed two writers held to 20 MB a second, the rate for a store that keeps up:
+
+- **Staging.** Each empty fold of the new log told the archive that it was keeping up. An empty log now sets no limit.
+- **A replay's saves.** They ran inside the replay, so nothing was applied meanwhile, and the engine never saw itself fall behind. They now run beside it.
+
+Neither was timed by itself. With both, the release build ran once on 32 cores, which it shared, disk and all, with the [S3 measurement](archive-on-s3.md):
+
+| entities | backup's size | backup | restore |
+|---|---|---|---|
+| 10 million, generated, 12 attributes | 1,829 MiB | 18.9 s, 68 MiB | **91.9 s**, 68 MiB |
+
+**So a restore into one shard misses the minute.** The index took 69 s of that, and the key-value store longer. Generated entities are an import, which a replay spools whole, with two syncs for each chunk,
+before it loads any. Next to try: let a replay feed `Store::import` with no spool.
+
+Entities that were written take no spool, and are the ones that gain from the second change. Their run was cut off before it gave a figure. Cold p99 during a backup has no figure either: the script failed
+for want of a folder, which it now makes.

@@ -11,7 +11,7 @@ Only the chosen options were built, so the others have no numbers.
 | question | options | chosen, and why |
 |---|---|---|
 | A CSV column's type | Each cell's; a sample's; the whole input's. | The whole input's, in a first pass. A postcode column may show its first leading zero in the last row. |
-| The order of repeated keys | One call at a time; calls that wait for earlier ones with the same key; partitions by key. | Sixteen partitions. The second is as slow as the first on a log of events. |
+| The order of repeated keys | One call at a time; calls that wait for earlier ones with the same key; partitions by key. | Partitions: sixteen, and later 32. The second is as slow as the first on a log of events. |
 | Going on after a kill | Byte offsets; a count for each partition. | Counts. They work for UTF-16 and Parquet, give each write a lasting id, and bad rows are reported again. The cost is reading the files again. |
 | Parquet | Arrow; the library's rows. | Rows. They import as fast as CSV, since the cluster is the limit, and need six fewer crates. `INT96` loses what is below a millisecond. |
 | An attribute of several types | A column for each; a struct; the widest type, and exact copies. | The last. With the first, `sum(weight)` silently leaves rows out. The second makes a struct of any price that was once written as `12`. |
@@ -31,7 +31,8 @@ The slow search now gives all of its 30,000 hits, in 156 s.
 - **Fetching a page while the last is spooled** ([patch](export-prefetch.patch)) took a million rows' export from 10.4, 12.7 and 13.8 s to 10.4, 10.6 and 10.8 s. On the demo it went from
   5.5, 5.7 and 6.4 s to 4.9, 5.8 and 6.4 s. That is within the noise, so it was left out.
 - **Narrow rows** cost a write each: 180,000 a second on a bare node. With 12 attributes, the node's one front thread and one stripe thread were the busiest.
-- **The demo** misses a million attributes a second. Whether the 16,000 writes in flight or the cluster is the limit was not found.
+- **The demo** misses a million attributes a second. Whether the 16,000 writes in flight or the cluster is the limit was not found. There are now 32,000, on the guess that the round trip is.
+  The demo has no figure with that. A bare node took 1.37 million attributes a second in one run, much as before, and the command 83 MB.
 - **Wide rows are the worst gap, and it is open.** Rows of 300 attributes went in at 250 a second, while the command used 6 s of CPU in 119. The rate was about the same on a quiet
-  and on an overloaded machine, which points to the gateway's admission of heavy writes. Cutting rows into lighter writes was not tried, since a row would no longer be atomic.
+  and on an overloaded machine, which points to the gateway's admission of heavy writes. The cause is the leaders' pacer: 8 MiB of cost a second, at about 112 for each attribute, is 75,000 attributes, for any row of more than about 36. Cutting rows into lighter writes was not tried, since a row would no longer be atomic.
 - A wrong reading: 501 MB for wide rows and for every command after them. A child's peak includes its parent's, and the script had made the rows. It now makes them in another process, and 4,000 such rows take 53 MB.

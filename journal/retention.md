@@ -29,6 +29,7 @@ From the second minute on the archive stayed between 13 and 22 MiB, though it to
 The stream was at 127 MiB and still growing, since it levels off only at its own budget.
 
 So a retention now shortens the stream too. It keeps five minutes at least, so that a snapshot can still be followed by a watch.
+In the same run it then stopped growing in the sixth minute, at 47 MiB, and was at 45 MiB in the seventeenth.
 
 ## Daily bases
 

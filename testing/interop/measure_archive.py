@@ -181,6 +181,7 @@ def s3(folder: Path, seconds: int = 100) -> None:
 def latency(folder: Path, seconds: int = 20) -> None:
     for nth, backs_up in enumerate([False, True] * 2):
         own, report, backups = folder / str(nth), folder / "report.json", 0
+        own.mkdir()
         command = [harness.BINARY, "bench", ROOT / "testing/workloads/peak.toml", "--dir", own]
         command += [
             "--scale",
