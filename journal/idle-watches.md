@@ -16,21 +16,24 @@ Three things in [that design](../crates/roles/src/gateway/tail.rs) are less obvi
 
 - **A filter outlives its call.** Otherwise each progress mark would be followed by a query, to cover the gap before the next call.
 - **Only a filter that has just matched nothing is kept.** So a busy subscriber to a share of the log adds nothing to the tail.
-- **Waits have jitter.** Watches that began together would be answered in one turn, every second. We added it on seeing the p99 below, and did not measure it by itself.
+- **Waits have jitter.** Watches that began together would be answered in one turn, every second.
 
 ## Measured
 
-One node, a development build, and a machine with a load average of over 200. So only CPU time means much. Each figure is one run.
+One node takes up to 100 commits a second, without and then with 9,000 watches over HTTP that match nothing. The machine's load average was over 200 for the first two rows, and about 120
+for the third, so the rows' waits are not alike.
 
-| | no watches | with them |
-|---|---|---|
-| CPU for each commit beyond the idle cost, with 3,000 watches over HTTP | 2.2 ms | 2.5 ms |
-| cores at up to 100 commits a second, with 9,000 | 0.19 | 0.36 |
-| a commit's p50 and p99 in that run, before the jitter | 10, 44 ms | 23, 186 ms |
-| the same two rows for polling, in a release build | 0.19; 8, 27 ms | 1.21; 85, 226 ms |
+| | cores | a commit's p50, ms | its p99 |
+|---|---|---|---|
+| polling, in a release build | 0.19, 1.21 | 8, 85 | 27, 226 |
+| the tail, in a development build | 0.19, 0.36 | 10, 23 | 44, 186 |
+| and with jitter, three runs | 0.21, 0.48; 0.21, 0.47; 0.22, 0.50 | 9, 11; 10, 12; 10, 12 | 21, 29; 26, 29; 24, 28 |
 
-**What is left is the progress marks:** one a second for each watch, at about 18 µs each in that build. The target of 0.1 core for 9,000 has not been shown, nor the one for latency;
-both need a release build on a quiet machine. Fewer marks would meet the first, but the guide promises one about every second.
+Beyond the idle cost, a commit took 2.6 ms of CPU with no watches and 3.2 with 3,000.
+
+**Both targets are missed so far:** 9,000 idle watches were to cost 0.1 core and 2 ms of p99, and cost 0.27 and 2 to 7. No release build has been measured.
+What is left is the progress marks: nearly one a second for each watch, at about 33 µs each, with a flat profile. Jitter appears to trade 0.1 core for the shorter tail, since fewer marks share a wake-up.
+A mark every three seconds would meet the first target, but the guide promises about one a second.
 
 **We guessed wrong** that the simulator's ordinary seeds would cover this. Their watches seldom repeat a filter, and a planted watch that skips to the tail
 went uncaught for as long as we let them run, about three minutes. [A story](../testing/sim/src/progress/watches.rs) now has 90 quiet watches.
