@@ -40,8 +40,13 @@ pub trait Store: Send + Sync {
     /// Atomically makes everything applied before the call durable, together with its watermark.
     fn save(&self) -> Result<()>;
 
-    /// Does one short step of the work that saves have left, beside any other call. Returns whether
-    /// there may be more. Only an archive has any: the other stores' engine compacts by itself.
+    /// Whether applies have left work for [`Self::compact`]. An archive has some after every save.
+    fn wants_compaction(&self) -> bool {
+        false
+    }
+
+    /// Does one short step of the work that applies and saves have left, beside any other call.
+    /// Returns whether there may be more.
     ///
     /// An archive forgets the history that is older than `retention`, by the log's dates. A stream
     /// does so from now on, as it applies.

@@ -32,7 +32,8 @@ use crate::{
 
 /// How one kind of store lays itself out in rows.
 ///
-/// `import`, `apply` and `seal` never overlap each other. `answer` overlaps all but `import`.
+/// `import`, `apply`, `commit_compaction` and `seal` never overlap each other. `answer` and `compact`
+/// overlap all but `import`.
 pub trait Schema: Sized + Send + Sync + 'static {
     /// If rows may be far larger than their writes: the size of the parts to apply a fold in.
     const PART_BYTES: Option<usize> = None;
@@ -46,6 +47,19 @@ pub trait Schema: Sized + Send + Sync + 'static {
     /// Must not change answers at earlier positions, even half way through. Readers are already
     /// limited to `horizon`.
     fn apply(&self, batch: &FeedBatch, horizon: Horizon) -> Result<()>;
+
+    /// Whether there is work for [`Self::compact`].
+    fn wants_compaction(&self) -> bool {
+        false
+    }
+
+    /// Does a short step of the work that applies have left. It may only read the engine.
+    fn compact(&self) -> Result<()> {
+        Ok(())
+    }
+
+    /// Writes the rows that [`Self::compact`] has prepared.
+    fn commit_compaction(&self) {}
 
     /// Writes any buffered rows to the engine, before a save or a checkpoint.
     fn seal(&self) -> Result<()> {
@@ -278,14 +292,18 @@ impl<S: Schema> EngineStore<S> {
         }
         writer.header.floor = writer.header.floor.max(schema.floor());
 
-        let imported = batches.iter().any(|batch| batch.import.is_some());
-        let bytes = self.engine.unsealed_bytes() + schema.buffered_bytes();
-        let urgency = tuning.urgency(bytes, writer.header.time - writer.sealed_at, imported);
+        self.raise_urgency(&writer, schema, batches.iter().any(|batch| batch.import.is_some()));
         let mut progress = lock(&self.progress);
         (progress.applied, progress.horizon) = (writer.header.mark, writer.header.horizon());
-        progress.urgency = progress.urgency.max(urgency);
         progress.retention = writer.header.retention(tuning);
         Ok(())
+    }
+
+    fn raise_urgency(&self, writer: &StoreWriter, schema: &S, imported: bool) {
+        let bytes = self.engine.unsealed_bytes() + schema.buffered_bytes();
+        let age = writer.header.time - writer.sealed_at;
+        let mut progress = lock(&self.progress);
+        progress.urgency = progress.urgency.max(self.spec.tuning.urgency(bytes, age, imported));
     }
 
     /// Fixes the contents of the next save.
@@ -358,9 +376,24 @@ impl<S: Schema> Store for EngineStore<S> {
             .map_or(Ok(()), |end| self.engine.discard(&[self.spec.tuning.append_only_from], &end))
     }
 
+    /// The room that is left once a save is due is for applies, which would otherwise have to wait.
+    fn wants_compaction(&self) -> bool {
+        self.save_urgency() == SaveUrgency::NotNeeded
+            && read(&self.schema).as_ref().is_some_and(S::wants_compaction)
+    }
+
     fn compact(&self, retention: Option<Duration>) -> Result<bool> {
         lock(&self.progress).max_age = retention;
-        Ok(false)
+        if !self.wants_compaction() {
+            return Ok(false);
+        }
+        read(&self.schema).as_ref().map_or(Ok(()), S::compact)?;
+        let writer = lock(&self.writer);
+        if let Some(schema) = &*read(&self.schema) {
+            schema.commit_compaction();
+            self.raise_urgency(&writer, schema, false);
+        }
+        Ok(self.wants_compaction())
     }
 
     fn retain_after(&self, position: Option<Position>) {

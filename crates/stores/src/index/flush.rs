@@ -1,9 +1,9 @@
-//! Flushes old changes into the posting pages, a little with every batch.
+//! Flushes old changes into the posting pages, beside the applies.
 //!
 //! This is the only place where a stale posting is removed. It is found by its doc id, so no write
 //! has to know the value that it replaces. One pass rewrites every page that has a stale posting,
-//! and is deferred until there are enough changes to pay for it. Nothing ever waits for it: it does a
-//! fixed amount of work for each change that is applied, and meanwhile memory may overflow.
+//! and is deferred until there are enough changes to pay for it. Each change that is applied
+//! meanwhile *owes* it a fixed effort, which paces it. Nothing waits for it: memory may overflow.
 //!
 //! A page changes only for entities that have a recent change at or before `through`, and queries
 //! at `through` or later take those from the changes. So a half-finished flush shows in no answer, and a
@@ -18,7 +18,7 @@ use meridian_storage::engine::{Engine, Rows, Slice};
 use super::IndexShared;
 use super::overflow::OverflowDelta;
 use super::page::{self, PostingList};
-use super::recent::ZoneDelta;
+use super::recent::{RecentChanges, ZoneDelta};
 use super::rows::{RowLayout, RowTable, Zone, peek_number};
 use crate::{Result, read, write};
 
@@ -26,6 +26,9 @@ use crate::{Result, read, write};
 const PAGE_EFFORT: usize = 256;
 const CHANGE_EFFORT: usize = 16;
 const TERM_EFFORT: usize = 128;
+
+/// A flush holds up the writer for about this much effort at a time.
+const LOCKED_EFFORT: usize = 64 << 10;
 
 /// What brings one zone's pages to a position, from memory and from the overflow. It is gathered in
 /// steps, because doing that at once would block the writer or the searches.
@@ -107,6 +110,8 @@ pub(super) struct PostingFlush {
     open: Option<PatchedZone>,
     /// How many of the terms in memory are still to be pruned.
     terms: usize,
+    /// The pages for the next [`Self::commit`], by key. `None` deletes one.
+    rewritten: Vec<([u8; 13], Option<Vec<u8>>)>,
 }
 
 impl PostingFlush {
@@ -115,47 +120,70 @@ impl PostingFlush {
         let mut shared = write(lock);
         shared.floor = shared.floor.max(through);
         let zones = 0..shared.layout.zones(shared.entities);
-        Self { through, zones, gathering: None, open: None, terms: usize::MAX }
+        let (gathering, open, rewritten) = Default::default();
+        Self { through, zones, gathering, open, terms: usize::MAX, rewritten }
     }
 
-    /// Does about `effort` bytes of work. Returns whether the flush is complete.
+    /// Does about `effort` bytes of work. It only reads the engine, so it may overlap an apply.
     pub(super) fn step(
         &mut self,
         engine: &dyn Engine,
         shared: &RwLock<IndexShared>,
         layout: RowLayout,
         mut effort: usize,
-    ) -> Result<bool> {
-        while !self.zones.is_empty() {
-            if effort == 0 {
-                return Ok(false);
-            }
-            if self.open.is_some() {
-                effort = effort.saturating_sub(self.rewrite_page(engine, layout)?);
-                continue;
-            }
-            let (shared, zone) = (&*read(shared), self.zones.start);
-            let begin = || ZoneChanges::new(engine, shared, zone, self.through);
-            if self.gathering.get_or_insert_with(begin).gather(engine, shared, &mut effort)? {
-                self.open = self.gathering.take().map(|changes| PatchedZone::new(engine, changes));
-            }
+    ) -> Result<()> {
+        while effort > 0 && self.terms > 0 {
+            let most = effort.min(LOCKED_EFFORT);
+            effort = effort.saturating_sub(if self.open.is_some() {
+                self.rewrite_page(layout)?
+            } else if !self.zones.is_empty() {
+                self.gather(engine, &read(shared), most)?
+            } else if read(shared).recent.flushed >= self.through {
+                self.forget(&mut write(shared).recent, most)
+            } else {
+                break;
+            });
         }
-        let IndexShared { recent, pages, .. } = &mut *write(shared);
-        if recent.flushed < self.through {
+        Ok(())
+    }
+
+    /// Writes what the steps have prepared, so it must overlap no apply or seal. Returns whether the
+    /// flush is complete.
+    pub(super) fn commit(&mut self, engine: &dyn Engine, shared: &RwLock<IndexShared>) -> bool {
+        for (key, page) in self.rewritten.drain(..) {
+            page.map_or_else(|| engine.delete(&key), |page| engine.put(&key, &page));
+        }
+        if self.zones.is_empty() && read(shared).recent.flushed < self.through {
+            let IndexShared { recent, pages, .. } = &mut *write(shared);
             pages.clear();
             recent.flushed = self.through;
         }
-        let left = recent.as_of(self.through).len();
-        let count = left.min(effort.div_ceil(CHANGE_EFFORT));
-        recent.forget(count);
-        if count == left {
-            self.terms = recent.prune(self.terms, effort.div_ceil(TERM_EFFORT));
+        self.terms == 0
+    }
+
+    /// Opens the next zone, once it has its changes. Returns the effort that it took.
+    fn gather(&mut self, engine: &dyn Engine, shared: &IndexShared, most: usize) -> Result<usize> {
+        let (zone, mut left) = (self.zones.start, most);
+        let begin = || ZoneChanges::new(engine, shared, zone, self.through);
+        if self.gathering.get_or_insert_with(begin).gather(engine, shared, &mut left)? {
+            self.open = self.gathering.take().map(|changes| PatchedZone::new(engine, changes));
         }
-        Ok(self.terms == 0)
+        Ok(most - left)
+    }
+
+    /// Drops flushed changes from memory, and then their terms. Returns the effort that it took.
+    fn forget(&mut self, recent: &mut RecentChanges, most: usize) -> usize {
+        let count = recent.as_of(self.through).len().min(most.div_ceil(CHANGE_EFFORT));
+        if count > 0 {
+            recent.forget(count);
+            return count * CHANGE_EFFORT;
+        }
+        self.terms = recent.prune(self.terms, most.div_ceil(TERM_EFFORT));
+        most
     }
 
     /// Returns the effort that it took.
-    fn rewrite_page(&mut self, engine: &dyn Engine, layout: RowLayout) -> Result<usize> {
+    fn rewrite_page(&mut self, layout: RowLayout) -> Result<usize> {
         let (zone, pages) = (self.zones.start, self.open.as_mut().expect("a zone is open"));
         // Every change supersedes something, so with nothing superseded the zone is up to date.
         let page =
@@ -168,11 +196,10 @@ impl PostingFlush {
             return Ok(effort.max(CHANGE_EFFORT));
         }
         let (key, new) = (RowTable::Pages.key(zone, hash), page::write(layout, &lists));
-        if lists.is_empty() {
-            engine.delete(&key);
-        } else if old.as_deref() != Some(&new) {
-            engine.put(&key, &new);
+        let effort = PAGE_EFFORT + effort + new.len();
+        if old.as_deref() != Some(&new) {
+            self.rewritten.push((key, (!lists.is_empty()).then_some(new)));
         }
-        Ok(PAGE_EFFORT + effort + new.len())
+        Ok(effort)
     }
 }

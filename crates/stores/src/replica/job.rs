@@ -169,6 +169,7 @@ pub(super) enum JobOutcome {
         /// Or at the restore of a history that the store lacks.
         lacks: Option<RestoredHistory>,
         urgency: SaveUrgency,
+        wants_compaction: bool,
     },
     DisputeSet,
     Saved {
@@ -258,7 +259,8 @@ impl StoreJob {
                 let is_foreign =
                     next.is_some_and(|it| parts::rest(it, mark.position).parent != mark.hash);
                 let lacks = restore.filter(|_| !is_foreign).map(|restore| restore.history);
-                JobOutcome::Applied { mark, complete, is_foreign, lacks, urgency }
+                let wants_compaction = store.wants_compaction();
+                JobOutcome::Applied { mark, complete, is_foreign, lacks, urgency, wants_compaction }
             }
             JobKind::SetDisputed(is_disputed) => {
                 store.set_disputed(is_disputed)?;

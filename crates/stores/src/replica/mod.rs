@@ -287,7 +287,15 @@ impl StoreReplica {
     pub fn done(&mut self, now: Instant, mut done: JobDone) {
         done.replies().for_each(|(to, message)| self.outbox.send(to, message));
         match done.outcome {
-            JobOutcome::Applied { mark, complete, is_foreign, lacks, urgency } => {
+            JobOutcome::Applied {
+                mark,
+                complete,
+                is_foreign,
+                lacks,
+                urgency,
+                wants_compaction,
+            } => {
+                self.wants_compaction |= wants_compaction;
                 self.unrestored = lacks.map(|history| (mark.fold.next(), history));
                 // The log may have been put back since that was spooled.
                 if self.spooler.holds(self.applied.fold.next()) {

@@ -78,6 +78,9 @@ impl StoreHarness {
                 store.save()?;
                 assert_eq!(store.saved(), store.applied());
             }
+            if store.wants_compaction() {
+                store.compact(None)?;
+            }
         }
         Ok(())
     }

@@ -2,6 +2,7 @@
 
 #[path = "../common/mod.rs"]
 mod common;
+mod flushing;
 mod overtaken;
 mod reference;
 mod world;
@@ -21,12 +22,15 @@ struct IndexCopy {
     disk: MemoryDisk,
     tuning: Tuning,
     store: Arc<dyn Store>,
+    /// Otherwise its applies must do all the flushing.
+    compacts: bool,
 }
 
 impl IndexCopy {
     fn new(tuning: Tuning) -> Self {
         let disk = MemoryDisk::default();
-        Self { store: open(&spec(tuning), Medium::Memory(&disk)).unwrap(), disk, tuning }
+        let store = open(&spec(tuning), Medium::Memory(&disk)).unwrap();
+        Self { store, disk, tuning, compacts: true }
     }
 
     fn crash(&mut self) {
@@ -47,6 +51,9 @@ impl IndexCopy {
             _ => {}
         }
         world.feed(&*self.store).unwrap();
+        if self.compacts {
+            self.store.compact(None).unwrap();
+        }
     }
 
     fn seed_from(&self, sibling: &Self) {
@@ -86,6 +93,7 @@ impl IndexReader {
 fn churn(seed: u64, tunings: [Tuning; 3], kept: Duration) -> usize {
     let mut world = IndexWorld::new(seed, [20, 300, 700][seed as usize % 3]);
     let mut copies = tunings.map(IndexCopy::new);
+    copies[seed as usize / 3 % 3].compacts = false;
     let (mut readers, mut too_old) = (Vec::<IndexReader>::new(), 0);
     for _ in 0..200 {
         world.grow();
@@ -234,6 +242,12 @@ fn race(recent_bytes: usize) {
         });
         scope.spawn(|| {
             read(&writing, &|at, _| Some(digest(&*store, at).ok()? == reference.digest(at)))
+        });
+        scope.spawn(|| {
+            while writing() {
+                store.compact(None).unwrap();
+                std::thread::yield_now();
+            }
         });
         for (batch, fold) in log.chunks(1).zip(1..) {
             while answered.load(Ordering::Relaxed) < fold && !searcher.is_finished() {

@@ -23,17 +23,21 @@ enum HookPoint {
 }
 
 /// An engine that runs a hook at one point of a digest, and counts the rows that it scans.
-struct HookedEngine {
+pub(crate) struct HookedEngine {
     scanned: Arc<AtomicUsize>,
     engine: Arc<dyn Engine>,
     hook: Mutex<Option<(HookPoint, ReadHook)>>,
 }
 
 impl HookedEngine {
-    fn open(tuning: Tuning) -> (Arc<Self>, Arc<EngineStore<Index>>) {
+    pub(crate) fn open(tuning: Tuning) -> (Arc<Self>, Arc<EngineStore<Index>>) {
         let engine = Medium::Memory(&MemoryDisk::default()).engine(&tuning).unwrap();
         let engine = Arc::new(Self { scanned: Arc::default(), engine, hook: Mutex::default() });
         (engine.clone(), Arc::new(EngineStore::open(engine, &spec(tuning)).unwrap()))
+    }
+
+    pub(crate) fn take_scanned(&self) -> usize {
+        self.scanned.swap(0, Ordering::Relaxed)
     }
 
     fn reach(&self, moment: &HookPoint) {
@@ -137,7 +141,7 @@ fn new_words_cost_the_same_however_many_came_before() {
         let text = String::from_iter((0..WORDS).map(|word| format!("{fold}x{word} ")));
         let note = vec![common::set(&fold.to_string(), "notes", ValueRef::String(&text))];
         common::apply(&*store, LogTime::ZERO + FOLD * fold, [note]).unwrap();
-        let scanned = engine.scanned.swap(0, Ordering::Relaxed);
+        let scanned = engine.take_scanned();
         assert!(scanned < 15 * WORDS, "fold {fold} scanned {scanned} rows");
     }
 }

@@ -9,12 +9,15 @@ mod seeding;
 mod world;
 
 use std::collections::BTreeSet;
+use std::time::Duration;
 
 use bytes::Bytes;
 use meridian_model::query::{
     DigestFloors, KeyFilter, Query, QueryAnswer, QueryBudget, QueryError, VerifyId,
 };
-use meridian_model::{FoldNumber, Index, Peer, Position, Region, Selection, Value, codec};
+use meridian_model::{
+    FoldNumber, Index, Peer, Position, Region, Selection, StoreKind, Value, codec,
+};
 use meridian_protocol::disk::TapeId;
 use meridian_protocol::records::FeedBatch;
 use meridian_protocol::status::StoreActivity;
@@ -46,6 +49,21 @@ fn follows_the_stripe_replica_on_its_own_node() {
     let follows = world.sent.iter().filter(|(_, _, message)| is_follow(message));
     let sources: BTreeSet<Peer> = follows.map(|(_, to, _)| *to).collect();
     assert_eq!(sources, [stripe(Region(0), 1)].into());
+}
+
+#[test]
+fn an_index_flushes_in_jobs_that_hold_up_no_apply() {
+    let index = world::of_kind(StoreKind::Index, ME);
+    let mut world = ReplicaWorld::new(0, &[index]);
+    world.stuck = vec![JobClass::Compact];
+    for _ in 0..150 {
+        world.write(1);
+        world.run_for(100);
+    }
+    let jobs = Vec::from_iter(world.copies[&index].jobs.iter().map(|job| job.job_class()));
+    assert_eq!((jobs, world.catch_up()), (vec![JobClass::Compact], Duration::ZERO));
+    world.stuck.clear();
+    world.until(|world| world.copies[&index].jobs.is_empty());
 }
 
 #[test]

@@ -45,6 +45,7 @@ impl Store for CostlyStore<'_> {
         saved() -> Watermark;
         save_urgency() -> SaveUrgency;
         save() -> Result<(), StoreError>;
+        wants_compaction() -> bool;
         compact(retention: Option<std::time::Duration>) -> Result<bool, StoreError>;
         checkpoint() -> Result<Option<Box<dyn Checkpoint>>, StoreError>;
         checkpoint_after(after: Position) -> Result<Option<Box<dyn Checkpoint>>, StoreError>;
