@@ -74,22 +74,6 @@ pub(super) enum Leaf {
 }
 
 impl Leaf {
-    pub(super) const ALL: [Self; COLUMNS] = [
-        Self::Entity,
-        Self::Position,
-        Self::Removed,
-        Self::Attribute,
-        Self::String,
-        Self::Integer,
-        Self::Float,
-        Self::Boolean,
-        Self::Bytes,
-        Self::Time,
-        Self::Origin,
-        Self::Client,
-        Self::Sequence,
-    ];
-
     pub(super) fn of(value: ValueRef<'_>) -> Self {
         match value {
             ValueRef::String(_) => Self::String,
@@ -104,22 +88,9 @@ impl Leaf {
         SCHEMA.column(self as usize)
     }
 
-    /// `None` stands for dictionary encoding.
-    fn encoding(self) -> Option<Encoding> {
-        match self {
-            Self::Entity => Some(Encoding::DELTA_BYTE_ARRAY),
-            Self::Position | Self::Integer | Self::Time | Self::Sequence => {
-                Some(Encoding::DELTA_BINARY_PACKED)
-            }
-            Self::String | Self::Bytes | Self::Client => Some(Encoding::DELTA_LENGTH_BYTE_ARRAY),
-            Self::Removed | Self::Float | Self::Boolean => Some(Encoding::PLAIN),
-            Self::Attribute | Self::Origin => None,
-        }
-    }
-
     /// Part of the format: our reader takes the codec from here, and never parses the footer. The
     /// other columns are compact once encoded.
-    fn compression(self) -> Compression {
+    pub(super) fn compression(self) -> Compression {
         match self {
             Self::String | Self::Bytes | Self::Client => Compression::ZSTD(ZstdLevel::default()),
             _ => Compression::UNCOMPRESSED,
@@ -135,18 +106,17 @@ pub(super) const PRESENT: i16 = 3;
 
 pub(super) type FileWriter = SerializedFileWriter<Vec<u8>>;
 
+/// Its settings are for the columns that [`super::pages`] leaves to the library.
 pub(super) fn file_writer() -> Result<FileWriter> {
     let mut properties = WriterProperties::builder()
         .set_statistics_enabled(EnabledStatistics::None)
-        .set_offset_index_disabled(true);
-    for leaf in Leaf::ALL {
-        let path = || leaf.column().path().clone();
-        properties = properties.set_column_compression(path(), leaf.compression());
-        if let Some(encoding) = leaf.encoding() {
-            properties = properties
-                .set_column_dictionary_enabled(path(), false)
-                .set_column_encoding(path(), encoding);
-        }
+        .set_offset_index_disabled(true)
+        .set_dictionary_enabled(false)
+        .set_encoding(Encoding::PLAIN)
+        .set_column_encoding(Leaf::Entity.column().path().clone(), Encoding::DELTA_BYTE_ARRAY);
+    for leaf in [Leaf::Position, Leaf::Integer, Leaf::Time, Leaf::Sequence] {
+        let path = leaf.column().path().clone();
+        properties = properties.set_column_encoding(path, Encoding::DELTA_BINARY_PACKED);
     }
     // Statistics on the sort key and the time let other readers skip row groups.
     let mut sorted = Vec::new();

@@ -2,10 +2,10 @@
 
 use bytes::Bytes;
 use meridian_model::codec::Trailing;
-use meridian_model::{Changes, Position, codec};
+use meridian_model::{Position, codec};
 use parquet::file::properties::DEFAULT_CREATED_BY;
+use zstd::bulk::Compressor;
 
-use super::FORMAT;
 use super::blob_store::{BlobStore, Upload};
 use super::catalog::ArchiveSizes;
 use super::columns::{self, FileWriter, WRITE_COLUMNS};
@@ -15,6 +15,7 @@ use super::object::{ObjectMeta, RowGroupMeta};
 use super::postings::{GroupNumber, GroupPosting, PostingHash};
 use super::row_group::RowGroupBuilder;
 use super::write_buffer::{BufferedWrite, WriteBuffer};
+use super::{FORMAT, pages};
 use crate::{MemoryDisk, Result};
 
 const ENCODES: &str = "any write can be encoded in memory";
@@ -25,6 +26,7 @@ pub(super) struct ObjectWriter<'a> {
     object: ObjectMeta,
     upload: Box<dyn Upload>,
     file: FileWriter,
+    compressor: Compressor<'static>,
     groups: Vec<RowGroupMeta>,
     postings: Vec<GroupPosting>,
 }
@@ -48,7 +50,6 @@ impl<'a> ObjectWriter<'a> {
         let groups = first..first;
         let mut object =
             ObjectMeta { first_position, last_position, groups, source, ..ObjectMeta::default() };
-        object.writes = writes.checksum();
         object.file.path = blobs.unused_path(object.path());
         Ok(Some(Self {
             writes,
@@ -56,6 +57,7 @@ impl<'a> ObjectWriter<'a> {
             upload: blobs.upload(&object.file.path)?,
             object,
             file: columns::file_writer().expect(ENCODES),
+            compressor: pages::compressor(),
             groups: Vec::new(),
             postings: Vec::new(),
         }))
@@ -107,8 +109,10 @@ impl<'a> ObjectWriter<'a> {
     }
 
     fn write_group(&mut self, rows: &[BufferedWrite<'_>], names: &mut AttributeBits) -> Result<()> {
-        let (columns, offset) = (self.split(rows, names), self.file.bytes_written());
-        let metadata = columns.write(&mut self.file).expect(ENCODES);
+        let (columns, offset) = (RowGroupBuilder::of(rows, names), self.file.bytes_written());
+        self.post(rows, &columns.touched);
+        self.object.writes += columns.checksum;
+        let metadata = columns.write(&mut self.file, &mut self.compressor).expect(ENCODES);
         self.file.flush().expect(ENCODES);
         let length = self.file.bytes_written() - offset;
         // Before the first row group, this also holds the file's magic number.
@@ -133,25 +137,14 @@ impl<'a> ObjectWriter<'a> {
         Ok(())
     }
 
-    /// Splits one row group into columns, and adds a posting for each of its entities.
-    fn split(&mut self, rows: &[BufferedWrite<'_>], names: &mut AttributeBits) -> RowGroupBuilder {
-        // The rows are scattered in memory. Touching them first overlaps their cache misses.
-        let lines = rows.iter().flat_map(|write| write.0.iter().step_by(64).chain(write.0.last()));
-        std::hint::black_box(lines.fold(0, |sum, byte| sum ^ byte));
-        // The library takes strings as reference-counted slices, so the rows need one owner.
-        let buffer = Bytes::from(Vec::from_iter(rows.iter().map(|write| write.0)).concat());
-        let changes = rows.iter().map(|write| Changes::split(write.changes()).count()).sum();
-        let (mut columns, mut rest) =
-            (RowGroupBuilder::with_capacity(rows.len(), changes), &buffer[..]);
+    /// Adds a posting for each entity of the next row group.
+    fn post(&mut self, rows: &[BufferedWrite<'_>], masks: &[AttributeMask]) {
+        let mut masks = masks.iter();
         for writes in rows.chunk_by(|one, next| one.entity() == next.entity()) {
             let mut touched = AttributeMask::NOTHING;
-            for write in writes {
-                let copy = rest.split_off(..write.0.len()).expect("every row was copied");
-                touched.add(columns.push(&buffer, BufferedWrite(copy), names));
-            }
+            masks.by_ref().take(writes.len()).for_each(|mask| touched.add(*mask));
             let (key, group) = (PostingHash::of(writes[0].entity()), self.object.groups.end);
             self.postings.push(GroupPosting { key, group, touched });
         }
-        columns
     }
 }

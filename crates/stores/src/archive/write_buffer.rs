@@ -3,15 +3,14 @@
 //! Writes outnumber reads by thousands to one, so there is no index: a lookup scans a list of key
 //! hashes. A clone is a cheap snapshot.
 
-use std::num::Wrapping;
 use std::sync::Arc;
 
 use bytes::Bytes;
+use itertools::Itertools;
 use meridian_model::{Changes, Key, Position, Write, codec};
 use xxhash_rust::xxh3::{Xxh3Default, xxh3_64};
 
 use super::columns::{ArchiveRow, Provenance};
-use super::object::WritesChecksum;
 
 const SEGMENT_BYTES: usize = 128 << 10;
 
@@ -248,19 +247,7 @@ impl WriteBuffer {
 
     /// The first and the last; `None` if there are no writes.
     pub(super) fn positions(&self) -> Option<(Position, Position)> {
-        let positions = || self.packed().map(BufferedWrite::position);
-        positions().min().zip(positions().max())
-    }
-
-    pub(super) fn checksum(&self) -> WritesChecksum {
-        let mut bytes = Vec::new();
-        let hash = |write: BufferedWrite<'_>| {
-            // The changes are encoded again, as those that are read back from an object would be.
-            write.0[..write.0.len() - write.changes().len()].clone_into(&mut bytes);
-            Changes::unpack(write.changes()).for_each(|it| codec::encode_into(&it, &mut bytes));
-            Wrapping(xxh3_64(&bytes))
-        };
-        self.packed().map(hash).sum()
+        self.packed().map(BufferedWrite::position).minmax().into_option()
     }
 
     /// A hash of all the writes.
