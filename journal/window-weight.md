@@ -1,7 +1,19 @@
-# A weight for the conflict window, named by each fold
+# The weight of the conflict window
 
-**This is not in the product,** because it does not yet size the window by time. [The patch](window-weight.patch) has the code, without the formats' golden files.
-Only the change to blocks, below, was kept.
+## What was kept: a limit for each part
+
+The limit of 384 MiB was on the whole window, but no role holds the whole. A certifier holds the transactions, and a screen one stripe's writes.
+The window may now weigh more while the transactions are within 384 MiB and each stripe within 128. Stripes are counted by load, so this needs no setting and no new field in a fold.
+
+At the peak it lasts 9.6 s with 8 stripes and 10 s with 11, where it lasted 2.7. At twice the peak the transactions hold it to 5 s. Those are from a test of the window alone, with the freight load's weights.
+It is never shorter than it was. The most memory of a hub, or of a node with up to three stripes, is unchanged. The memory in use at the peak is not: by the table below, a lane's screens take 1,380 MB and not 370.
+Gateways re-check a read at the same age as before, since an older one would miss the write filter and ask the screens.
+
+The old rule goes by the *older* of the two folds. By the newer, a horizon would move back at the first fold with dates, and hubs would differ: see the first trap below.
+
+## What was not: a weight named by each fold
+
+It did not size the window by time. [The patch](window-weight.patch) has the code, without the formats' golden files. Only the change to blocks, below, was kept.
 
 **The problem.** The window is meant to last 10 s, but may weigh only 384 MiB. The peak weighs about 150 MB a second, so it lasts 2.7 s, and under 1 s at 400,000 transactions a second.
 All certifiers must have the same constant, so larger machines cannot raise it. The figures here are arithmetic, from measured sizes.

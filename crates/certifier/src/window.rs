@@ -3,12 +3,17 @@
 //! Its older edge is the *horizon*. A transaction that read from before the horizon expires. The
 //! horizon is a function of the log alone, so every certifier expires the same transactions. The
 //! window is bounded by [weight](FoldLayout::weight) as well as by log time, which bounds memory.
+//!
+//! No role holds all of it: a certifier has the transactions, and each screen its own stripe's writes.
+//! So it may weigh more in all, as long as each of those parts is within its limit. A cluster has
+//! stripes in proportion to its load, and so keeps the window's whole time.
 
 use std::collections::VecDeque;
+use std::iter;
 use std::time::Duration;
 
 use meridian_model::{FoldNumber, LogTime, Position};
-use meridian_protocol::records::{FoldLayout, Watermark};
+use meridian_protocol::records::{BatchRun, FoldLayout, Watermark};
 
 /// About half a million small writes.
 const WEIGHT_PER_STRIPE: u64 = 128 << 20;
@@ -21,6 +26,8 @@ pub(crate) const MAX_ROUND_TRIP: Duration = Duration::from_secs(2);
 #[derive(Clone, Copy, Debug)]
 pub struct WindowSize {
     pub time: Duration,
+    /// The window is too heavy once it weighs more than this, and either its transactions alone do or
+    /// one stripe's writes pass [their share](Self::stripe_share).
     pub weight: u64,
 }
 
@@ -38,13 +45,41 @@ impl WindowSize {
         let whole = Self::default();
         Self { weight: whole.weight.min(stripes * WEIGHT_PER_STRIPE), ..whole }
     }
+
+    /// The most that the plain writes of so many of the cluster's stripes can weigh in the window.
+    pub fn most_in(self, stripes: u64) -> u64 {
+        self.weight.max(stripes * self.stripe_share())
+    }
+
+    pub fn stripe_share(self) -> u64 {
+        self.weight / 3
+    }
 }
 
-#[derive(Clone, Copy, Debug, Default)]
+#[derive(Clone, Debug, Default)]
 struct FoldEnd {
     watermark: Watermark,
     time: LogTime,
     weight: u64,
+    /// The part of that in each stripe, counted from some earlier fold. `None` for a fold from before
+    /// folds had dates, which leaves the window by the whole weight alone.
+    stripes: Option<Vec<u64>>,
+}
+
+impl FoldEnd {
+    fn is_outside(&self, size: WindowSize, later: &Self) -> bool {
+        later.time - self.time > size.time || later.weight - self.weight > size.weight
+    }
+
+    /// Whether each role has room for its own part of the log from here to `later`.
+    fn is_inside_by_parts(&self, size: WindowSize, later: &Self) -> bool {
+        let (Some(from), Some(to)) = (&self.stripes, &later.stripes) else { return false };
+        let mut grown =
+            to.iter().zip(from.iter().chain(iter::repeat(&0))).map(|(to, from)| to - from);
+        let writes: u64 = grown.clone().sum();
+        !self.is_outside(WindowSize { weight: size.weight + writes, ..size }, later)
+            && grown.all(|weight| weight <= size.stripe_share())
+    }
 }
 
 #[derive(Debug)]
@@ -61,7 +96,19 @@ impl ConflictWindow {
 
     /// The horizon for the next fold: the end of the last fold that falls outside its window.
     pub fn horizon_for(&self, next: &FoldLayout) -> Watermark {
-        self.ends[self.outside(self.size, next.time, next.weight).saturating_sub(1)].watermark
+        let next = self.end_of(FoldNumber::ZERO, next);
+        let is_outside = |end: &FoldEnd| {
+            end.is_outside(self.size, &next) && !end.is_inside_by_parts(self.size, &next)
+        };
+        self.ends[self.ends.partition_point(is_outside).saturating_sub(1)].watermark
+    }
+
+    /// Like [`Self::extend`], and returns the fold's horizon.
+    pub fn open(&mut self, fold: FoldNumber, layout: &FoldLayout) -> Watermark {
+        self.cut_back_to(fold.previous());
+        let horizon = self.horizon_for(layout);
+        self.extend(fold, layout);
+        horizon
     }
 
     /// Adds a certified fold, with the horizon in its verdict batch.
@@ -73,8 +120,7 @@ impl ConflictWindow {
     /// Adds a fold that may not be committed, replacing any with the same or a later number.
     pub fn extend(&mut self, fold: FoldNumber, layout: &FoldLayout) {
         self.cut_back_to(fold.previous());
-        let watermark = Watermark { fold, position: layout.through, ..Watermark::default() };
-        self.ends.push_back(FoldEnd { watermark, time: layout.time, weight: layout.weight });
+        self.ends.push_back(self.end_of(fold, layout));
     }
 
     pub fn cut_back_to(&mut self, fold: FoldNumber) {
@@ -87,29 +133,45 @@ impl ConflictWindow {
         self.ends.push_front(FoldEnd { watermark: horizon, ..FoldEnd::default() });
     }
 
-    /// Reads from here on have at least four fifths of the window left in which to be certified.
+    /// Reads from here on have at least four fifths of the window left in which to be certified. It
+    /// goes by the whole weight, so that the [filter](crate::WriteFilter) still covers them.
     pub fn fresh_from(&self) -> Position {
-        let last = self.ends.back().expect("there is always a horizon");
         let fifth = WindowSize { time: self.size.time / 5, weight: self.size.weight / 5 };
-        self.ends[self.outside(fifth, last.time, last.weight).saturating_sub(1)].watermark.position
+        self.ends[self.outside(fifth).saturating_sub(1)].watermark.position
     }
 
     /// The most weight a second that leaves the window long enough for a region at this distance, if the
     /// log is growing at four fifths of that or more. A window that is short in time is not worth it.
     pub fn approached_rate(&self, round_trip: Duration) -> Option<u64> {
         let needed = ROUND_TRIPS * round_trip.min(MAX_ROUND_TRIP);
-        let last = self.ends.back().expect("there is always a horizon");
         let part = WindowSize { time: Duration::MAX, weight: self.size.weight / 5 * 2 };
-        let before = self.outside(part, last.time, last.weight).checked_sub(1)?;
+        let before = self.outside(part).checked_sub(1)?;
         // The horizon has no time, so the next fold's stands in for it.
-        let is_fast = last.time - self.ends.get(before.max(1))?.time < needed / 2;
+        let is_fast = self.last().time - self.ends.get(before.max(1))?.time < needed / 2;
         (is_fast && self.size.time >= ROUND_TRIPS * MAX_ROUND_TRIP)
             .then(|| (self.size.weight as f64 / needed.as_secs_f64()) as u64)
     }
 
-    /// How many folds end more than `size` before the given point.
-    fn outside(&self, size: WindowSize, time: LogTime, weight: u64) -> usize {
-        self.ends
-            .partition_point(|end| time - end.time > size.time || weight - end.weight > size.weight)
+    /// How many folds end more than `size` before the last.
+    fn outside(&self, size: WindowSize) -> usize {
+        self.ends.partition_point(|end| end.is_outside(size, self.last()))
+    }
+
+    fn last(&self) -> &FoldEnd {
+        self.ends.back().expect("there is always a horizon")
+    }
+
+    /// Of the fold that follows the last.
+    fn end_of(&self, fold: FoldNumber, layout: &FoldLayout) -> FoldEnd {
+        let stripes = (!layout.expires_ids_by_age()).then(|| {
+            let mut stripes = self.last().stripes.clone().unwrap_or_default();
+            for BatchRun { growth, .. } in &layout.runs {
+                stripes.resize(stripes.len().max(growth.stripe.index() + 1), 0);
+                stripes[growth.stripe.index()] += meridian_log::weight_of(growth);
+            }
+            stripes
+        });
+        let watermark = Watermark { fold, position: layout.through, ..Watermark::default() };
+        FoldEnd { watermark, time: layout.time, weight: layout.weight, stripes }
     }
 }

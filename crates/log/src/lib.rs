@@ -36,7 +36,7 @@ pub use clock_quorum::ClockQuorum;
 pub use epoch_ends::EpochEnds;
 pub use formats::describe_formats;
 use keys::RecentKeys;
-pub use layout::{BlockHeader, ProposalBatch, lay_out};
+pub use layout::{BlockHeader, ProposalBatch, lay_out, weight_of};
 pub use merge_lag::MergeLagDetector;
 pub use merger::{MAX_FOLD_BYTES, Merger, RegionLog};
 pub use sequencer::{PROPOSALS_BYTES, Sequencer};

@@ -47,9 +47,9 @@ impl RoleBudget {
         (tapes + SESSIONS_BYTES + LEADER_BYTES + screening::PARKED_BYTES + caches) as u64
     }
 
-    /// Of any number of screens together, since they divide the same two windows and speculations.
-    pub fn screens_memory(&self) -> u64 {
-        2 * self.window_size.weight + CERTIFICATIONS_WEIGHT
+    /// Of so many screens together, since they divide the same two windows and speculations.
+    pub fn screens_memory(&self, screens: u64) -> u64 {
+        2 * self.window_size.most_in(screens) + CERTIFICATIONS_WEIGHT
     }
 
     fn tape_memory(&self) -> usize {

@@ -260,8 +260,7 @@ impl CertifierDriver {
             let Some(proposals) = lay_out(previous, &next, blocks) else {
                 return;
             };
-            let horizon = self.window.horizon_for(&proposals.layout);
-            self.window.extend(fold, &proposals.layout);
+            let horizon = self.window.open(fold, &proposals.layout);
             self.filter.add_fold(&proposals);
             let certification = Certification::new(proposals, horizon, &self.cluster, &self.filter);
             let (is_committed, ask_again) = (fold <= committed, None);

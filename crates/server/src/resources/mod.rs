@@ -126,8 +126,10 @@ impl NodeResources {
             Peer::Gateway { .. } => (2 * calls + meridian_roles::gateway::SLOTS_BYTES) as u64,
         };
         let roles: u64 = self.roles.iter().map(|role| of_role(role) + 2 * inbox as u64).sum();
-        let stripe = self.roles.iter().find(|role| matches!(role, Peer::Stripe { .. }));
-        let screens = stripe.map_or(0, |stripe| self.budget(*stripe).screens_memory());
+        let is_stripe = |role: &Peer| matches!(role, Peer::Stripe { .. });
+        let stripe = self.roles.iter().find(|role| is_stripe(role));
+        let screens =
+            stripe.map_or(0, |stripe| self.budget(*stripe).screens_memory(self.count(is_stripe)));
         let connections = self.connections * transport::CONNECTION_BYTES
             + clients * crate::front::CONNECTION_BYTES
             + streams;
