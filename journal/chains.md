@@ -21,3 +21,27 @@ A read has no effect, so it can be delayed, refused or repeated freely. It takes
 
 Regions still share the field through the log alone: one caller in each is rejected to take a place, and its turn carries the chain. Those rejections are most of the attempts above one for each commit.
 We had hoped to replace part of the turns' code, and could not: callers who do not consent need all of it.
+
+## In the simulator
+
+The real roles, offered `hot.toml`'s 1,870 transactions a second for 9 s, with one seed. That includes the first second, before anything is known to be hot.
+Round trips inside a region take 2.5 ms, a client's to its gateway too, unless a row says otherwise.
+
+| | within 1 s | attempts per commit | the busiest container, a second |
+|---|---|---|---|
+| turns alone | 78.9% | 1.28 | 14 |
+| **chains** | 96.0% | 1.18 | 119 |
+| round trips of 1 ms | 99.0% | 1.18 | 169 |
+| round trips of 5 ms | 92.8% | 1.19 | 75 |
+| 11 gateways in a region, and not 3 | 95.0% | 1.18 | 94 |
+| 33, which each send every 9 ms | 94.0% | 1.18 | 84 |
+| one caller in twenty vanishes with its pending value | 94.8% | 1.18 | 96 |
+| a region keeps the turn for 75 ms, and not 150 | 94.2% | 1.18 | 92 |
+| for 300 ms | 96.4% | 1.18 | 124 |
+
+300 ms gains too little to double the wait of callers who do not consent. With round trips of 1 ms, the ten busiest containers took about 530 commits a second;
+311 and 335 while a sequencer's leader was down, and 598 in the second after.
+
+Four callers in each region who loop on one attribute commit about 305 times a region in 17 s. If west's do not consent, the regions get 126, 119 and 135: each caller has one commit in each round of the queue, chained or not.
+
+**Not built.** A link could skip its pre-read, since its gateway has just read that value, and skip the gateway's pace. Each would shorten a hand-off by about a third on separate machines.

@@ -225,15 +225,8 @@ impl Dispatcher {
         ];
         let client = format!("r{}-desk-{}", self.region, self.client).into();
         let id = IdempotencyKey::new(RequestId { client, sequence }, 0);
-        let mut call = transact((self.retries != RetryPolicy::Plain).then_some(id), reads, writes);
-        if let (Call::Transact { transaction, .. }, [(field, value)]) =
-            (&mut call, &self.pending[..])
-        {
-            transaction.reads.clear();
-            transaction
-                .conditions
-                .push(Condition::Test(field.clone(), Test::Pending(value.clone())));
-        }
+        let call = transact((self.retries != RetryPolicy::Plain).then_some(id), reads, writes);
+        let call = assuming(call, &self.pending);
         for refusals in 0.. {
             let answer = self.call(call.clone()).await?;
             let refusal = answer.as_ref().err().filter(|error| error.code.is_refusal());
@@ -284,4 +277,18 @@ impl Dispatcher {
     fn next(&self) -> u64 {
         self.sequence.replace_with(|last| *last + 1)
     }
+}
+
+/// Has a transaction that read one attribute assume its pending value instead, if there is one.
+pub(crate) fn assuming(mut call: Call, pending: &[(Field, Option<Value>)]) -> Call {
+    if let Call::Transact { transaction, .. } = &mut call
+        && let Some((field, value)) = pending
+            .iter()
+            .find(|it| transaction.reads[0].attributes.contains(&it.0.attribute))
+            .cloned()
+    {
+        transaction.reads.clear();
+        transaction.conditions.push(Condition::Test(field, Test::Pending(value)));
+    }
+    call
 }

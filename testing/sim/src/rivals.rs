@@ -6,9 +6,12 @@ use std::rc::Rc;
 use std::time::Duration;
 
 use meridian_model::api::{Ack, At, Call, CallRequest, IdempotencyKey, Reply};
-use meridian_model::{Key, Read, Region, RequestId, Selection, ValueRef, WriteTarget, limits};
+use meridian_model::{
+    Key, Outcome, Read, Region, RequestId, Selection, ValueRef, WriteTarget, limits,
+};
 
 use crate::clients::{set, transact};
+use crate::contention::assuming;
 use crate::load::set_serial;
 use crate::oracle::{CallContext, SERIAL};
 use crate::scenario::CONVERGENCE;
@@ -46,6 +49,8 @@ pub enum Stream {
 pub enum Claim {
     /// Reads the `holder`, and sets it.
     Holder,
+    /// The same, and accepts a pending value.
+    HolderInChain,
     /// Reads the `holder`, and sets an attribute that is the caller's own.
     Onlooker,
     /// Reads the whole entity, and sets nothing of it.
@@ -114,7 +119,7 @@ async fn compete(
     let claim = claims[region.index()];
     let (entity, name) = (Key::from(ENTITY), format!("r{region}-desk-{nth}"));
     let holder = if stream == Some(Stream::PlainWrites) { PLAIN } else { "holder" };
-    let attributes = if matches!(claim, Claim::Holder | Claim::Onlooker) {
+    let attributes = if matches!(claim, Claim::Holder | Claim::HolderInChain | Claim::Onlooker) {
         Selection::only([holder])
     } else {
         Selection::All
@@ -134,13 +139,15 @@ async fn compete(
             }
         }
     };
+    let mut was_rejected = false;
     while sim.now() < start + length {
         let entities = vec![(entity.clone(), attributes.clone())];
-        let read = ask(Call::Read { entities, at: At::Recent }).await;
-        let Some(Reply::Read { position, .. }) = read else { continue };
+        let is_pipelined = claim == Claim::HolderInChain && !was_rejected;
+        let read = ask(Call::read(entities, At::Recent, is_pipelined)).await;
+        let Some((position, _, pending)) = read.and_then(Reply::into_read) else { continue };
         let sequence = serial.replace(serial.get() + 1) + 1;
         let attribute = match claim {
-            Claim::Holder | Claim::HolderOfWhole => holder.into(),
+            Claim::Holder | Claim::HolderInChain | Claim::HolderOfWhole => holder.into(),
             Claim::Onlooker | Claim::OnlookerOfWhole | Claim::OwnAttribute => name.clone(),
             Claim::NewAttribute => format!("pallet-{sequence}"),
         };
@@ -151,7 +158,9 @@ async fn compete(
             set_serial(format!("receipt/{sequence}").into(), sequence as i64),
         ];
         let id = IdempotencyKey::new(RequestId { client: name.as_str().into(), sequence }, 0);
-        if let Some(Reply::Transact(outcome)) = ask(transact(Some(id), reads, writes)).await
+        let reply = ask(assuming(transact(Some(id), reads, writes), &pending)).await;
+        was_rejected = matches!(reply, Some(Reply::Transact(Outcome::Rejected { .. })));
+        if let Some(Reply::Transact(outcome)) = reply
             && (start + WARM_UP..start + length).contains(&sim.now())
         {
             commits.borrow_mut()[region.index()] += u64::from(outcome.is_committed());

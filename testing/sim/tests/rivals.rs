@@ -95,3 +95,16 @@ fn so_does_one_from_a_region_that_is_a_second_away() {
     assert!(commits[..2].iter().all(|count| *count >= 4), "{commits:?}");
     assert!(commits[2] >= 4, "the stream starved its distant readers: {commits:?}");
 }
+
+#[test]
+fn chains_starve_no_region_whether_it_is_distant_or_its_callers_accept_no_pending_value() {
+    use Claim::{Holder, HolderInChain};
+    assert_shares(0.2, [HolderInChain, HolderInChain, Holder], None);
+    assert_shares(0.2, [Holder, Holder, HolderInChain], None);
+    assert_shares(0.1, [HolderInChain; 3], Some(1_000));
+}
+
+#[test]
+fn blind_writers_make_way_for_chains() {
+    assert_commits_beside(Stream::PlainWrites, Claim::HolderInChain);
+}
