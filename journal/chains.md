@@ -42,6 +42,9 @@ Round trips inside a region take 2.5 ms, a client's to its gateway too, unless a
 300 ms gains too little to double the wait of callers who do not consent. With round trips of 1 ms, the ten busiest containers took about 530 commits a second;
 311 and 335 while a sequencer's leader was down, and 598 in the second after.
 
+After that table, we found that a chained turn's short timeout also cut the time for which a newcomer kept its place. Without that, the second, third and sixth rows gave 96.8%, 99.2% and 94.3%; other changes had redrawn the runs, so the gain may be noise.
+At five times the rate and 1 ms, 85.8% commit, at 1.22 attempts, and the busiest container still takes 168 a second.
+
 Four callers in each region who loop on one attribute commit about 305 times a region in 17 s. If west's do not consent, the regions get 126, 119 and 135: each caller has one commit in each round of the queue, chained or not.
 
 **Not built.** A link could skip its pre-read, since its gateway has just read that value, and skip the gateway's pace. Each would shorten a hand-off by about a third on separate machines.

@@ -50,8 +50,7 @@ included. The hash of the old certifier's verdicts on 20 such logs is in a test.
 - We thought that fetching the chains' heads would be enough. At 400,000 a second a chain has a link from the last 100 ms more often than not, and loading it was the hottest instruction.
 - We thought that sending a stripe all of a fold's probes, when one hits the filter, would be most of what was left. It was under two allocations a transaction.
 
-**Room for more.** Any command but a transaction is simply decoded. A read of "this field, as that request wrote it" would be one more variant of `Selection`, whose row has an id;
-the certifier would look that up in its outcomes, and search from the position that it finds.
+**Room for more.** Any command but a transaction is simply decoded.
 
 **Left.** We expected 1.5 µs. The release build has not been profiled. In the dev profile the table of ids, which finds a client several times for each transaction, and the walk were the largest parts.
 A rejection still makes several allocations on each hub. A fold with a hit in the filter is walked twice.

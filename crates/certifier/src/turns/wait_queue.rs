@@ -293,9 +293,12 @@ impl WaitQueue {
     }
 
     fn turn_limit(&self) -> Duration {
-        if self.turn.is_some_and(|turn| turn.is_chained) {
-            return NEXT_LINK_WITHIN;
-        }
+        let is_chained = self.turn.is_some_and(|turn| turn.is_chained);
+        if is_chained { NEXT_LINK_WITHIN } else { self.attempt_limit() }
+    }
+
+    /// How long a turn's first attempt may take.
+    fn attempt_limit(&self) -> Duration {
         let round_trip = self.turn.map(|turn| turn.round_trip).unwrap_or_default();
         (3 * self.interval).clamp(MIN_TURN, MAX_TURN).max(2 * round_trip)
     }
@@ -414,7 +417,7 @@ impl WaitQueue {
         signals: &mut TurnSignals,
     ) {
         let TurnRequest { correlation_id, wait_queue, timeout, .. } = newcomer.request;
-        let ample = 2 * (self.interval * self.ahead() as u32 + self.turn_limit());
+        let ample = 2 * (self.interval * self.ahead() as u32 + self.attempt_limit());
         let left = timeout.saturating_sub(now - newcomer.since).min(ample);
         let timeout_ms = left.as_millis().try_into().unwrap_or(u16::MAX);
         let claim = TurnClaim { wait_queue, turn, timeout_ms };
