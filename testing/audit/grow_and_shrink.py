@@ -43,6 +43,8 @@ class Run:
     binary: str
     cluster: Path
     began: float
+    seconds: int
+    failed: list[str] = field(default_factory=list)
     steps: dict[str, tuple[float, float]] = field(default_factory=dict)
     most_resident: int = 0
     report: Json = field(default_factory=dict)
@@ -59,16 +61,21 @@ class Run:
     def step(self, name: str, *commands: list[str]) -> None:
         """Runs the commands together, and notes when they began and ended."""
         start = time.time() - self.began
+        if start > self.seconds:
+            return
         running = [
             subprocess.Popen(self.command(*it), stdout=subprocess.DEVNULL) for it in commands
         ]
-        for process in running:
-            while process.returncode is None:
-                self.status()
-                with contextlib.suppress(subprocess.TimeoutExpired):
-                    process.wait(POLL_S)
-        if any(process.returncode for process in running):
-            raise SystemExit(f"the step {name!r} failed")
+        try:
+            for process in running:
+                while process.returncode is None and time.time() < self.began + self.seconds:
+                    self.status()
+                    with contextlib.suppress(subprocess.TimeoutExpired):
+                        process.wait(POLL_S)
+            self.failed += [name] * any(process.returncode for process in running)
+        finally:
+            for process in running:
+                process.terminate()
         self.steps[name] = (start, time.time() - self.began)
 
 
@@ -89,7 +96,9 @@ def benchmark(args: argparse.Namespace, seconds: int) -> Iterator[Run]:
                     break
             else:
                 raise SystemExit("the load never began")
-            run = Run(args.binary, next(Path(folder).glob("*/cluster.toml")), float(began[1]))
+            run = Run(
+                args.binary, next(Path(folder).glob("*/cluster.toml")), float(began[1]), seconds
+            )
             yield run
             sys.stderr.writelines(bench.stderr)
             run.report = json.loads(report.read_text())
@@ -136,7 +145,7 @@ def worst(by_region: Json) -> float:
 
 def judge(still: Json, run: Run, budget: int) -> list[str]:
     """Prints the figures, and returns the limits that they pass."""
-    report, misses = run.report, []
+    report, misses = run.report, [f"{name} failed" for name in run.failed]
     usual = statistics.mean(worst(it["cold_p99_ms"]) for it in still["series"])
     print("step     seconds  cold p99, mean of seconds  longest cold, update, read (ms)")
     for name, (start, end) in {**run.steps, "all": (0, report["run"]["duration_s"])}.items():
@@ -173,7 +182,7 @@ def main() -> None:
     parser.add_argument("--scale", default="0.05")
     parser.add_argument("--data-scale", default="0.005")
     parser.add_argument("--nodes", type=int, default=8, help="in each region, at its largest")
-    parser.add_argument("--duration", type=int, default=180, help="must outlast the changes")
+    parser.add_argument("--duration", type=int, default=300, help="must outlast the changes")
     parser.add_argument("--still", type=int, default=30, help="seconds of the run left alone")
     parser.add_argument("--dir", default="/var/tmp", help="a folder on a real disk")
     parser.add_argument("--report", type=Path, help="keep the benchmark's report here")

@@ -65,6 +65,8 @@ impl fmt::Display for SetSummary {
                 f,
                 ": {built_copies} of {copies} copies are ready, {entries_to_go} entries to go"
             )
+        } else if (*stage, *kind) == (SetStage::Retiring, StoreKind::Index) {
+            write!(f, ": kept for the later pages of searches in {}", self.waits_for.join(", "))
         } else {
             write!(f, ": waiting for {}", self.waits_for.join(", "))
         }

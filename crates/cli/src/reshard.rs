@@ -5,6 +5,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
+use std::time::{Duration, Instant};
 
 use anyhow::{Result, ensure};
 use meridian_admin::{ClusterStatus, SetSummary, amend};
@@ -15,6 +16,9 @@ use tokio::time::sleep;
 
 use crate::changes::{POLL, await_open_regions, show_new};
 use crate::context::{Exit, GlobalArgs};
+
+/// Progress is also shown whenever a stage ends.
+const SHOW_EVERY: Duration = Duration::from_secs(5);
 
 #[derive(clap::Args)]
 #[group(required = true, multiple = true)]
@@ -69,9 +73,14 @@ pub(crate) async fn replace_sets(
     wanted: &dyn Fn(&ShardSet) -> Option<Shape>,
 ) -> Result<Arc<Cluster>> {
     let (mut status, mut shown) = (ClusterStatus::take(&Arc::new(known)).await, BTreeSet::new());
+    let mut last_shown = None::<(Version, Instant)>;
     let mut poll_again = async |status: ClusterStatus| {
-        let own = status.cluster.changing_sets().filter(|set| wanted(set).is_some());
-        show_new(own.map(|set| SetSummary::of(&status, set).to_string()).collect(), &mut shown);
+        let version = status.cluster.version();
+        if last_shown.is_none_or(|(of, at)| of != version || at.elapsed() >= SHOW_EVERY) {
+            let own = status.cluster.changing_sets().filter(|set| wanted(set).is_some());
+            show_new(own.map(|set| SetSummary::of(&status, set).to_string()).collect(), &mut shown);
+            last_shown = Some((version, Instant::now()));
+        }
         sleep(2 * POLL).await;
         ClusterStatus::take(&status.cluster).await
     };

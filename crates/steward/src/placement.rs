@@ -3,13 +3,17 @@
 use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet};
 
-use meridian_model::cluster::{Change, ChangeError, Membership, RoleName, SetPlan};
+use meridian_model::cluster::{Change, ChangeError, Membership, NodeConfig, RoleName, SetPlan};
 use meridian_model::{Attributes, Cluster, Peer, Region, StoreKind, Stripe};
 
 use crate::DiskUse;
 
 /// A refusal gives the reasons of only so many nodes.
 const LISTED_REASONS: usize = 3;
+/// How many copies in a new set a node takes: for each of its cores, and in all. Each has threads,
+/// queues and open files of its own, however little data it holds.
+const MOST_COPIES_PER_CORE: u32 = 8;
+const MOST_COPIES_PER_NODE: u32 = 64;
 
 /// Changes that are being drawn up, and the cluster as they would leave it.
 #[derive(Clone, Debug)]
@@ -162,14 +166,21 @@ impl Placement {
                 !config.roles.contains(&RoleName::Stripe(stripe)),
             )
         });
-        first_fit(&nodes, |node| self.has_room(node, u64::from(copies(node)) * each)).map_err(
-            |why| {
-                let region = cluster.region_name(region);
-                ChangeError::Refused(format!(
-                    "no node of {region} can take a new {kind} shard: {why}"
-                ))
-            },
-        )
+        let fits = |node: usize| {
+            let NodeConfig { name, cores, .. } = &cluster.nodes()[node];
+            let most =
+                cores.map_or(u32::MAX, |cores| MOST_COPIES_PER_CORE * u32::from(cores.max(1)));
+            match most.min(MOST_COPIES_PER_NODE) {
+                most if copies(node) > most => {
+                    Err(ChangeError::Refused(format!("{name} can run only {most}")))
+                }
+                _ => self.has_room(node, u64::from(copies(node)) * each),
+            }
+        };
+        first_fit(&nodes, fits).map_err(|why| {
+            let region = cluster.region_name(region);
+            ChangeError::Refused(format!("no node of {region} can take a new {kind} shard: {why}"))
+        })
     }
 
     /// To the first of the targets that may take it.

@@ -8,15 +8,22 @@ use meridian_model::cluster::{Change, ChangeError};
 use meridian_model::{IndexKind, Name, StoreKind};
 use meridian_steward::Placement;
 
-use crate::changes;
+use crate::plan::{Scenario, SimPlan};
 use crate::rng::SimRng;
 use crate::tasks::{Sim, TaskHandle};
+use crate::{changes, retention};
 
 /// As long as the clients of [`changes`] run.
 const LENGTH: Duration = Duration::from_secs(20);
 const SETTLING: Duration = Duration::from_secs(120);
 /// The clients' searches need some of these, and the rest change what a word finds.
 const ATTRIBUTES: [&str; 5] = ["status", "carrier", "description", "weight", "holder"];
+
+pub(crate) fn draw(rng: &mut SimRng) -> SimPlan {
+    let mut plan = SimPlan::draw_changes(rng);
+    retention::set(&mut plan, rng.chance(0.4).then(|| rng.millis(1_000..=9_000)));
+    plan.with_scenario(Scenario::Reshards)
+}
 
 pub(crate) async fn run(sim: &Sim) -> Vec<TaskHandle> {
     let requests = sim.spawn(make_requests(sim.clone()));

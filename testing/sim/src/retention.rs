@@ -26,10 +26,14 @@ pub(crate) fn draw(rng: &mut SimRng) -> SimPlan {
     plan.actions.extend([[Action::Write(Ack::Regional); 4], reads].concat());
     plan.tiny = true;
     let age = rng.chance(0.75).then(|| rng.millis(1_000..=9_000));
+    set(&mut plan, age);
+    plan.with_scenario(Scenario::Retention { faults: rng.some(&Fault::ALL, 0.3) })
+}
+
+pub(crate) fn set(plan: &mut SimPlan, age: Option<Duration>) {
     let mut amended = Placement::new(&plan.cluster, [], []);
     amended.apply(Change::SetRetention(age)).expect("any age may be set");
     plan.cluster = amended.cluster.into();
-    plan.with_scenario(Scenario::Retention { faults: rng.some(&Fault::ALL, 0.3) })
 }
 
 pub(crate) async fn run(sim: &Sim, faults: &[Fault]) -> Vec<TaskHandle> {

@@ -79,6 +79,35 @@ async fn a_bare_start_gains_an_index_keeps_it_and_drops_it() {
     succeed(dir, "verify");
 }
 
+/// Its log does not have the restored history, so every new shard must replay the archive.
+#[tokio::test]
+async fn a_restored_history_outlives_the_shards_that_it_was_restored_into() {
+    let root = tempfile::tempdir().unwrap();
+    let start = |dir: &str| {
+        let (node, said) = RunningCommand::until_ready(
+            root.path(),
+            &format!("start --dir {dir} --listen 127.0.0.1:0"),
+        );
+        (node, HttpGateway::of(&said))
+    };
+    let write =
+        |n| json!({"entity": "a", "set": {"n": n}, "id": {"client": "depot", "sequence": n}});
+    let (dir, (_first, gateway)) = (root.path(), start("first"));
+    gateway.ok("write", write(1)).await;
+    complete(dir, "backup --to backup --cluster first/cluster.toml").await;
+    complete(dir, "restore --from backup --dir second").await;
+    let (_second, gateway) = start("second");
+    gateway.ok("write", write(2)).await;
+    let history = async || gateway.ok("history", json!({"entity": "a"})).await["changes"].take();
+    let changes = history().await;
+    complete(dir, "reshard --kv 2 --index 2 --archive 3 --stream 2 --cluster second/cluster.toml")
+        .await;
+    assert_eq!(history().await, changes);
+    let then = gateway.ok("read", json!({"entities": ["a"], "at_time": changes[0]["time"]})).await;
+    assert_eq!(then["entities"]["a"]["n"]["value"], 1);
+    succeed(dir, "verify --cluster second/cluster.toml");
+}
+
 #[tokio::test]
 async fn what_cannot_be_built_is_refused_before_anything_changes() {
     let demo = DemoProcess::with("--idle");
@@ -89,6 +118,7 @@ async fn what_cannot_be_built_is_refused_before_anything_changes() {
     };
     is_refused("reshard --kv 0", "must be a multiple of the cluster's stripes");
     is_refused(&format!("reshard --kv {twice} --stream 8192"), "up to 4096");
+    is_refused("reshard --archive 4096", "can run only");
     is_refused("index drop colour", "has no such index");
     is_refused(&format!("index add {}", "n".repeat(129)), "1 to 128 bytes");
     assert_eq!(run(dir, "reshard").0, 2);

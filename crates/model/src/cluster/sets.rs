@@ -138,6 +138,10 @@ impl Cluster {
         self.set_of(role).is_some_and(|set| set.stage != SetStage::Serving)
     }
 
+    pub fn is_being_built(&self, role: Peer) -> bool {
+        self.changing_sets().any(|set| set.stage == SetStage::Building && set.has(role))
+    }
+
     /// Only the lists of `transactional` attributes are the same in every configuration.
     pub fn attributes(&self) -> &Attributes {
         &self.serving(StoreKind::Index).attributes

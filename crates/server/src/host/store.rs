@@ -8,7 +8,6 @@
 use std::sync::{Arc, mpsc};
 use std::time::Duration;
 
-use meridian_model::cluster::SetStage;
 use meridian_model::durations::Scaled;
 use meridian_model::query::QueryBudget;
 use meridian_model::{Instant, Peer, Position, StoreKind};
@@ -129,9 +128,10 @@ impl HostedRole for HostedStore {
         }
         self.role.notice_staged(&**store);
         for job in self.role.jobs() {
-            if job.job_class() == Apply && is_being_built(host) {
+            // Nobody waits for such a copy, so it takes only spare capacity.
+            if job.job_class() == Apply && host.cluster().is_being_built(host.me) {
                 let context = Arc::clone(&self.context);
-                host.background.spawn_blocking(move || context.run_throttled(job));
+                host.background.spawn_blocking(move || context.run(job));
                 continue;
             }
             let started = host.clock.now();
@@ -172,11 +172,6 @@ impl HostedRole for HostedStore {
     }
 }
 
-/// Nobody waits for such a copy, so it takes only spare capacity.
-fn is_being_built(host: &RoleHost) -> bool {
-    host.cluster().set_of(host.me).is_some_and(|set| set.stage == SetStage::Building)
-}
-
 /// It leaves the disk twice its reserve. A copy on S3 or in PostgreSQL has no folder to keep it in.
 fn open_spool(host: &RoleHost) -> Result<meridian_stores::Spool, StoreError> {
     let space = Arc::clone(&host.space);
@@ -190,20 +185,14 @@ impl JobContext {
     fn run_throttled(&self, job: StoreJob) {
         let throttle = Arc::clone(&self.host.digests);
         job.throttle(move || throttle.pause());
-        self.host.digests.run(|| self.run_then(job, || self.host.digests.pause()));
+        self.host.digests.run(|| self.run(job));
     }
 
     fn run(&self, job: StoreJob) {
-        self.run_then(job, || {});
-    }
-
-    /// The role hears that the job is done, and so gives the next, only after `rest`.
-    fn run_then(&self, job: StoreJob, rest: impl FnOnce()) {
         let RoleHost { me, transport, inbox, .. } = &*self.host;
         match job.run(&*self.store) {
             Ok(mut done) => {
                 done.replies().for_each(|(to, message)| transport.send(*me, to, message));
-                rest();
                 inbox.put(InboxItem::Done(Box::new(done)));
             }
             Err(error) => self.fail(error),

@@ -1,4 +1,4 @@
-//! Limits all of a node's digest jobs, and its building of new shards, together to a share of its cores.
+//! Limits all of a node's digest jobs together to a share of its cores.
 //!
 //! Low priority is not enough: a dozen such threads outweigh the apply that a search waits for. Nor
 //! can digests queue, since a store soon drops the MVCC versions that they must read. So all of

@@ -64,7 +64,8 @@ impl ReplayExport {
             StoreKind::Kv | StoreKind::Index => {
                 (catalog.replayed_objects(), floor.max(catalog.base.floor))
             }
-            StoreKind::Archive | StoreKind::Stream => (objects.clone(), floor),
+            StoreKind::Stream => (objects.clone(), floor),
+            StoreKind::Archive => (objects.clone(), catalog.forgotten.through),
         };
         let next_object = objects.partition_point(|it| match into {
             StoreKind::Stream => it.last_position <= after.max(floor),

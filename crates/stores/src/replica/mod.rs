@@ -114,6 +114,9 @@ pub struct StoreReplica {
     /// Runs beside the recipient, while that has no donor.
     replayer: Option<Replayer>,
     replays: u64,
+    /// Its siblings began to replay when it did. So by the time that one could give a checkpoint,
+    /// perhaps from another region, its own replay has nearly ended.
+    is_being_built: bool,
     spooler: Spooler,
     /// A sibling has other writes at this copy's positions.
     differs_from_sibling: bool,
@@ -243,6 +246,7 @@ impl StoreReplica {
             recipient: None,
             replayer: None,
             replays: 0,
+            is_being_built: cluster.is_being_built(me),
             spooler: Spooler::new(spool, store.applied()),
             differs_from_sibling: false,
             transfer: boot.0,
@@ -461,7 +465,14 @@ impl StoreReplica {
                 let job = recipient.restore_job(&mut self.spooler);
                 self.jobs.extend(job.inspect(|_| self.applying = true));
             }
-            recipient.tick(now, (&self.siblings, &mut self.routes), self.saved.position, effects);
+            if !(self.is_being_built && self.replayer.as_ref().is_some_and(Replayer::has_donors)) {
+                recipient.tick(
+                    now,
+                    (&self.siblings, &mut self.routes),
+                    self.saved.position,
+                    effects,
+                );
+            }
             if now >= self.beat_at {
                 self.routes.probe(now, effects);
             }
@@ -667,6 +678,7 @@ impl Role for StoreReplica {
                 self.wants_compaction |=
                     self.kind == StoreKind::Stream && self.retention != cluster.retention();
                 self.retention = cluster.retention();
+                self.is_being_built = cluster.is_being_built(self.me);
                 self.siblings = cluster.siblings(self.me);
                 self.archives = replayer::archives_of(&cluster, self.me);
                 self.replayer.iter_mut().for_each(|it| it.set_donors(&self.archives));

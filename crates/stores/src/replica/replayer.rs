@@ -130,6 +130,10 @@ impl Replayer {
         }
     }
 
+    pub(super) fn has_donors(&self) -> bool {
+        self.pulls.iter().all(|(recipient, _)| recipient.has_donor())
+    }
+
     /// Whether every copy of some part has been asked in vain.
     pub(super) fn lacks_donor(&self) -> bool {
         self.pulls.iter().any(|(recipient, copies)| recipient.lacks_donor(copies.len()))
