@@ -47,4 +47,7 @@ At five times the rate and 1 ms, 85.8% commit, at 1.22 attempts, and the busiest
 
 Four callers in each region who loop on one attribute commit about 305 times a region in 17 s. If west's do not consent, the regions get 126, 119 and 135: each caller has one commit in each round of the queue, chained or not.
 
+**A wrong guess.** A link asks for no entry and waited for no pause, since it was to follow its predecessor at once. But anybody can call the snapshot's value pending. Near callers who did so left west none of 583 commits.
+A link now skips a pause only if its gateway has handed out a value for it, and a commit with no turn no longer ends the pause for a beaten one. West then has 106 of 234.
+
 **Not built.** A link could skip its pre-read, since its gateway has just read that value, and skip the gateway's pace. Each would shorten a hand-off by about a third on separate machines.

@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use meridian_model::api::{Ack, At, Call, CallRequest, IdempotencyKey, Reply};
 use meridian_model::{
-    Key, Outcome, Read, Region, RequestId, Selection, ValueRef, WriteTarget, limits,
+    Field, Key, Outcome, Read, Region, RequestId, Selection, ValueRef, WriteTarget, limits,
 };
 
 use crate::clients::{set, transact};
@@ -51,6 +51,8 @@ pub enum Claim {
     Holder,
     /// The same, and accepts a pending value.
     HolderInChain,
+    /// The same, but passes the snapshot's value off as a pending one, and so asks for no turn.
+    HolderOutOfTurn,
     /// Reads the `holder`, and sets an attribute that is the caller's own.
     Onlooker,
     /// Reads the whole entity, and sets nothing of it.
@@ -119,7 +121,10 @@ async fn compete(
     let claim = claims[region.index()];
     let (entity, name) = (Key::from(ENTITY), format!("r{region}-desk-{nth}"));
     let holder = if stream == Some(Stream::PlainWrites) { PLAIN } else { "holder" };
-    let attributes = if matches!(claim, Claim::Holder | Claim::HolderInChain | Claim::Onlooker) {
+    let attributes = if matches!(
+        claim,
+        Claim::Holder | Claim::HolderInChain | Claim::HolderOutOfTurn | Claim::Onlooker
+    ) {
         Selection::only([holder])
     } else {
         Selection::All
@@ -144,10 +149,16 @@ async fn compete(
         let entities = vec![(entity.clone(), attributes.clone())];
         let is_pipelined = claim == Claim::HolderInChain && !was_rejected;
         let read = ask(Call::read(entities, At::Recent, is_pipelined)).await;
-        let Some((position, _, pending)) = read.and_then(Reply::into_read) else { continue };
+        let Some((position, seen, mut pending)) = read.and_then(Reply::into_read) else { continue };
+        if claim == Claim::HolderOutOfTurn {
+            pending.push((Field::new(ENTITY, holder), seen[0].1.value(holder).cloned()));
+        }
         let sequence = serial.replace(serial.get() + 1) + 1;
         let attribute = match claim {
-            Claim::Holder | Claim::HolderInChain | Claim::HolderOfWhole => holder.into(),
+            Claim::Holder
+            | Claim::HolderInChain
+            | Claim::HolderOutOfTurn
+            | Claim::HolderOfWhole => holder.into(),
             Claim::Onlooker | Claim::OnlookerOfWhole | Claim::OwnAttribute => name.clone(),
             Claim::NewAttribute => format!("pallet-{sequence}"),
         };

@@ -108,3 +108,12 @@ fn chains_starve_no_region_whether_it_is_distant_or_its_callers_accept_no_pendin
 fn blind_writers_make_way_for_chains() {
     assert_commits_beside(Stream::PlainWrites, Claim::HolderInChain);
 }
+
+/// As beside blind writers, it must commit about once in two seconds.
+#[test]
+fn callers_who_only_pretend_to_follow_a_chain_make_way_for_a_distant_reader() {
+    let claims = [Claim::HolderOutOfTurn, Claim::HolderOutOfTurn, Claim::Holder];
+    let commits = rivals(1, setup(claims, None)).unwrap();
+    println!("{commits:?}");
+    assert!(commits[2] >= 8, "{commits:?}");
+}

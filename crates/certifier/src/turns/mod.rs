@@ -30,7 +30,7 @@ use meridian_protocol::flat::{FlatTransaction, FlatVerdict, FlatVerdictBatch, Pa
 use meridian_protocol::records::ReplyTo;
 use meridian_protocol::status::Hotspot;
 use meridian_protocol::turns::{
-    LONGEST_READ_WAIT, TurnRequest, TurnSignal, WHOLE_ENTITY, WaitQueueId,
+    LONGEST_READ_WAIT, TurnRequest, TurnSignal, TurnUse, WHOLE_ENTITY, WaitQueueId,
 };
 
 use self::chain::Chain;
@@ -172,7 +172,8 @@ impl TurnScheduler {
                 if is_committed {
                     entry.commits.add();
                     entry.committed = verdict.position;
-                    if entry.pause.end(now) {
+                    let is_awaited = claim.turn != TurnUse::None || !entry.queue.is_beaten();
+                    if is_awaited && entry.pause.end(now) {
                         self.pauses.push((entry.field.clone(), Duration::ZERO));
                     }
                 }

@@ -6,7 +6,7 @@
 //! A transaction is refused only before it has been sent, and a rejection is only ever delayed. If
 //! the leader is silent or replaced, both go on as if the field were cold.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::time::Duration;
 
 use meridian_model::api::{Call, Code, Error, Reply};
@@ -28,6 +28,7 @@ const ENTRY_LIMIT: Duration = Duration::from_millis(400);
 const QUEUE_LIMIT: Duration = Duration::from_secs(4);
 /// The same for a link of a chain, which has asked no hub how long the queue is.
 const LINK_QUEUE_LIMIT: Duration = Duration::from_secs(1);
+const REMEMBERED_OFFERS: usize = 256;
 /// The first part of a refusal's hint is waited out here, which also paces those who ignore hints.
 const REFUSAL_DELAY: Duration = Duration::from_millis(100);
 
@@ -75,6 +76,8 @@ pub(super) struct TurnClient {
     /// The tasks that have requested or claimed a turn.
     expecting: BTreeMap<CorrelationId, TaskId>,
     requests: Vec<TurnRequest>,
+    /// The queue of each of the last readers who were given pending values, and have sent no link.
+    offered: VecDeque<WaitQueueId>,
 }
 
 impl TurnClient {
@@ -122,6 +125,17 @@ impl TurnClient {
         if let Some(coordinator) = coordinator.filter(|_| !requests.is_empty()) {
             effects.send(coordinator, Message::TurnRequests(requests));
         }
+    }
+
+    fn remember_offer(&mut self, reader: TurnState) {
+        let TurnState::Reading(wait_queue) = reader else { return };
+        self.offered.push_front(wait_queue);
+        self.offered.truncate(REMEMBERED_OFFERS);
+    }
+
+    fn take_offer(&mut self, wait_queue: WaitQueueId) -> bool {
+        let at = self.offered.iter().position(|it| *it == wait_queue);
+        at.and_then(|at| self.offered.remove(at)).is_some()
     }
 
     /// The first hot field, by name, that the transaction both reads and writes, and where it read it. Those
@@ -189,6 +203,10 @@ impl Gateway {
             return self.await_pause(now, task);
         };
         if let Some(wait_queue) = self.turns.chained(transaction).map(WaitQueueId::of) {
+            // Anybody can call a value pending, and would then be a blind writer that no pause stops.
+            if !self.turns.take_offer(wait_queue) && self.await_pause(now, task) {
+                return true;
+            }
             let timeout_ms = (task.deadline - now).min(LINK_QUEUE_LIMIT).as_millis() as u16;
             let claim = TurnClaim { wait_queue, turn: TurnUse::None, timeout_ms };
             task.turn_state = TurnState::Claiming(claim);
@@ -273,6 +291,7 @@ impl Gateway {
                     let is_read = |field: &Field| entities.iter().any(|it| it.0 == field.entity);
                     if !pending.is_empty() && pending.iter().all(|(field, _)| is_read(field)) {
                         let entities = std::mem::take(entities);
+                        gateway.turns.remember_offer(task.turn_state);
                         return Ok(Some(Reply::PendingRead { position, entities, pending }));
                     }
                 }
