@@ -132,8 +132,14 @@ pub(crate) async fn read_final_state(sim: Sim, region: Region) {
     let mut calls = vec![
         Call::Verify { resume: None },
         Call::Scan { filter: KeyFilter::default(), after: None, after_attribute: None, limit, at },
-        Call::Search { search, limit, page: None, at },
     ];
+    let search = Call::Search { search, limit, page: None, at };
+    if sim.world().cluster().attributes().text.is_empty() {
+        // The oracle checks that it is refused.
+        client.ask(search, None).await;
+    } else {
+        calls.push(search);
+    }
     let entities = (0..4).map(|_| data::entity(&mut client.rng));
     calls.extend(entities.map(|entity| Call::History { entity, limit, page: None, at }));
     for call in calls {
