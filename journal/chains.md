@@ -50,4 +50,13 @@ Four callers in each region who loop on one attribute commit about 305 times a r
 **A wrong guess.** A link asks for no entry and waited for no pause, since it was to follow its predecessor at once. But anybody can call the snapshot's value pending. Near callers who did so left west none of 583 commits.
 A link now skips a pause only if its gateway has handed out a value for it, and a commit with no turn no longer ends the pause for a beaten one. West then has 106 of 234.
 
+**Slow callers.** A value is offered to the next reader after 30 ms, so slower callers share one, and all but one fail. We tried [resting a chain](chain-rest.patch) for 3 s after four late links.
+It did not beat its absence, and is not in the product. These are for the hundred busiest containers alone, at 1 ms: the share within 1 s, and the attempts.
+
+| callers think for about | turns alone | **chains** | chains that rest |
+|---|---|---|---|
+| 15 ms | 55%, 1.74 | 76%, 1.36 | the same |
+| 50 ms | 48%, 1.81 | 56%, 1.85 | 52%, 1.74 |
+| 150 ms | 33%, 2.07 | 32%, 2.47 | 32%, 2.28 |
+
 **Not built.** A link could skip its pre-read, since its gateway has just read that value, and skip the gateway's pace. Each would shorten a hand-off by about a third on separate machines.

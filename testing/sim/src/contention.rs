@@ -39,6 +39,8 @@ pub struct Contention {
     pub containers: usize,
     pub length: Duration,
     pub retry_policy: RetryPolicy,
+    /// Between a read and its transaction, on average.
+    pub think: Duration,
     pub gateways_per_region: usize,
     pub moves_every: Duration,
     /// Plain writes to the same containers' other attributes, for each transaction.
@@ -97,6 +99,7 @@ struct Dispatcher {
     sim: Sim,
     rng: SimRng,
     retries: RetryPolicy,
+    think: Duration,
     region: Region,
     /// Its index among its region's clients.
     client: usize,
@@ -128,6 +131,7 @@ pub(crate) async fn run(sim: &Sim, load: Contention) -> ContentionResult {
             sim: sim.clone(),
             rng: rng.fork(),
             retries: load.retry_policy,
+            think: load.think,
             region: Region(rng.below(3) as u8),
             client: rng.below(CLIENTS_PER_REGION),
             container: format!("container/{}", moves * load.containers + rank).into(),
@@ -177,8 +181,9 @@ impl Dispatcher {
     async fn reassign(&mut self) -> Option<()> {
         let mut position = self.look(false).await?;
         loop {
-            // Lets the other callers that are due at this instant go first.
-            self.sim.sleep(Duration::ZERO).await;
+            // Even with no time, this lets the other callers that are due at this instant go first.
+            let spread = if self.think.is_zero() { 0.0 } else { 0.5 + self.rng.fraction() };
+            self.sim.sleep(self.think.scaled(spread)).await;
             let response = self.attempt(position).await?.ok();
             let may_retry = self.retries != RetryPolicy::Plain
                 && self.pending.is_empty()

@@ -16,6 +16,7 @@ fn storm() -> Contention {
         containers: 100,
         length: Duration::from_secs(6),
         retry_policy: RetryPolicy::Library,
+        think: Duration::ZERO,
         gateways_per_region: 3,
         moves_every: Duration::MAX,
         reports: 0,
@@ -107,4 +108,12 @@ fn chains_go_on_after_a_leader_crashes_and_through_a_cut() {
 fn chained_clients_get_right_answers_through_every_kind_of_fault() {
     let paths = ["answer: read, with pending values", "turn: kept for a chain"];
     assert_sweep(CHAINS..CHAINS + 16, &paths);
+}
+
+#[test]
+fn callers_who_are_too_slow_for_a_hand_off_commit_no_fewer_in_chains_than_by_turns() {
+    let (think, length) = (Duration::from_millis(50), Duration::from_secs(4));
+    let [by_turns, in_chains] =
+        [storm(), chained(0)].map(|it| contention(1, Contention { think, length, ..it }).unwrap());
+    assert!(in_chains.committed() >= by_turns.committed(), "{in_chains:?}, {by_turns:?}");
 }
