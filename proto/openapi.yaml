@@ -127,7 +127,7 @@ paths:
   /v1/search:
     post:
       operationId: search
-      summary: Find entities by exact values and by words
+      summary: Find entities by values, ranges and words; sort them, and count them
       requestBody:
         required: true
         content:
@@ -138,6 +138,27 @@ paths:
         "200":
           description: One page of keys.
           content: {application/json: {schema: {$ref: "#/components/schemas/Hits"}}}
+        "400": {$ref: "#/components/responses/Invalid"}
+        "401": {$ref: "#/components/responses/Unauthenticated"}
+        "403": {$ref: "#/components/responses/Forbidden"}
+        "410": {$ref: "#/components/responses/TooOld"}
+        "429": {$ref: "#/components/responses/Refused"}
+        "503": {$ref: "#/components/responses/Refused"}
+
+  /v1/scan:
+    post:
+      operationId: scan
+      summary: List the entities whose keys start with a prefix
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema: {$ref: "#/components/schemas/ScanRequest"}
+            example: {prefix: shipment/, limit: 2}
+      responses:
+        "200":
+          description: One page of entities, in key order.
+          content: {application/json: {schema: {$ref: "#/components/schemas/SnapshotPage"}}}
         "400": {$ref: "#/components/responses/Invalid"}
         "401": {$ref: "#/components/responses/Unauthenticated"}
         "403": {$ref: "#/components/responses/Forbidden"}
@@ -399,7 +420,7 @@ components:
       type: object
       allOf: [{$ref: "#/components/schemas/Query"}]
       properties:
-        limit: {type: integer, minimum: 1, maximum: 10000, default: 100}
+        limit: {type: integer, minimum: 0, maximum: 10000, default: 100, description: Only a search with `count` may give 0.}
         page: {type: string, description: The last answer's `next_page`. All pages are from one position. It is `invalid` with another question or another snapshot.}
 
     WriteRequest:
@@ -513,12 +534,40 @@ components:
         pipelined: {type: boolean, description: "For a transaction that is likely to write what it reads. On a hot attribute the answer waits for its turn, and may have `pending` values."}
     SearchRequest:
       type: object
-      description: It needs from 1 to 32 values and words.
+      description: It needs from 1 to 32 conditions and words; or only a `sort`, and then it finds the entities that have that attribute.
       allOf: [{$ref: "#/components/schemas/PagedQuery"}]
       unevaluatedProperties: false
       properties:
-        where: {type: object, description: "Exact values of `indexed` attributes. Numbers are equal as in a condition: 20 is 20.0.", additionalProperties: {$ref: "#/components/schemas/Value"}}
+        where: {type: object, description: "Exact values of `indexed` attributes, or filters. Numbers are equal as in a condition: 20 is 20.0.", additionalProperties: {oneOf: [{$ref: "#/components/schemas/Value"}, {$ref: "#/components/schemas/Filter"}]}}
         text: {type: string, description: "Words that must each occur in some `text` attribute. Case, accents and Unicode's forms do not matter. Text that is not empty must have a word."}
+        sort: {$ref: "#/components/schemas/Sort"}
+        attributes: {type: array, maxItems: 1024, items: {$ref: "#/components/schemas/Name"}, description: "To be read from each hit, into `values`. A page then has at most 1,000 hits."}
+        count: {type: boolean, description: Count the hits of all pages.}
+    Filter:
+      type: object
+      description: "`any_of` needs an `indexed` attribute, and the others an `ordered` one. Only a value of a bound's own kind can meet it."
+      minProperties: 1
+      additionalProperties: false
+      properties:
+        any_of: {type: array, minItems: 1, maxItems: 1000, items: {$ref: "#/components/schemas/Value"}}
+        less_than: {type: [number, string]}
+        at_most: {type: [number, string]}
+        greater_than: {type: [number, string]}
+        at_least: {type: [number, string]}
+    Sort:
+      type: object
+      description: By an `ordered` attribute. Numbers come first, by value; then strings, by their bytes; then booleans, and bytes. In either direction, hits that lack it come last, and ties go by ascending key.
+      required: [attribute]
+      additionalProperties: false
+      properties:
+        attribute: {$ref: "#/components/schemas/Name"}
+        descending: {type: boolean}
+    ScanRequest:
+      type: object
+      allOf: [{$ref: "#/components/schemas/PagedQuery"}]
+      unevaluatedProperties: false
+      properties:
+        prefix: {type: string, maxLength: 512, description: "Without it, every entity."}
     HistoryRequest:
       type: object
       allOf: [{$ref: "#/components/schemas/PagedQuery"}]
@@ -700,6 +749,7 @@ components:
         partial:
           type: boolean
           description: The last entity is larger than a page, and the next page has more of its attributes.
+        next_page: {type: [string, "null"], description: For `/v1/scan`. A watch goes on by itself.}
         bookmark: {$ref: "#/components/schemas/Bookmark"}
         stamp: {$ref: "#/components/schemas/Stamp"}
     Hits:
@@ -708,6 +758,8 @@ components:
       properties:
         position: {$ref: "#/components/schemas/Position"}
         entities: {type: array, items: {$ref: "#/components/schemas/Key"}}
+        values: {$ref: "#/components/schemas/Entities", description: Only if the request named `attributes`.}
+        count: {type: integer, format: int64, minimum: 0, description: Only if the request asked for it.}
         next_page: {type: [string, "null"]}
         bookmark: {$ref: "#/components/schemas/Bookmark"}
         stamp: {$ref: "#/components/schemas/Stamp"}

@@ -66,7 +66,7 @@ def test_the_readme_from_what_the_demo_prints(tmp_path):
 def test_api(demo):
     shown = "".join(examples("docs/guide/api.md", "text"))
     calls = re.findall(r"^(/v1/\w+) +(.*(?:\n {10,}[\"{].*)*)", shown, re.M)
-    assert len(calls) == 8
+    assert len(calls) == 9
     stamp = httpx.post(f"{demo.url()}/v1/stamp", timeout=PATIENCE).json()["stamp"]
     for path, body in calls:
         now = demo.client("east").read("slot/7", latest=True).position

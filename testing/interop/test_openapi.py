@@ -111,7 +111,7 @@ def test_the_list_of_gateways_fits_and_has_the_port_that_was_picked(api):
 
 
 def test_its_examples_succeed(api):
-    for call in "write", "transact", "read", "search", "history", "verify":
+    for call in "write", "transact", "read", "search", "scan", "history", "verify":
         api.expect(200, call, **api.request(call)["example"])
 
 

@@ -16,6 +16,9 @@ pub(crate) struct AttributeArgs {
     /// Searchable by word
     #[arg(long, value_name = "NAME,...", value_delimiter = ',', value_parser = listed_name)]
     text: Vec<Name>,
+    /// Searchable by range, and sortable
+    #[arg(long, value_name = "NAME,...", value_delimiter = ',', value_parser = listed_name)]
+    ordered: Vec<Name>,
     /// Written only by transactions. Unlike the indexes, this list cannot be changed later
     #[arg(long, value_name = "NAME,...", value_delimiter = ',', value_parser = listed_name)]
     transactional: Vec<Name>,
@@ -25,6 +28,7 @@ impl AttributeArgs {
     pub(crate) fn added_to(&self, mut attributes: Attributes) -> Attributes {
         attributes.indexed.extend(named(&self.indexed).cloned());
         attributes.text.extend(named(&self.text).cloned());
+        attributes.ordered.extend(named(&self.ordered).cloned());
         attributes.transactional.extend(named(&self.transactional).cloned());
         attributes
     }
@@ -37,6 +41,7 @@ impl AttributeArgs {
         };
         has_all(&made.indexed, &self.indexed)
             && has_all(&made.text, &self.text)
+            && has_all(&made.ordered, &self.ordered)
             && has_all(&made.transactional, &self.transactional)
     }
 }
@@ -53,8 +58,7 @@ fn named(list: &[Name]) -> impl Iterator<Item = &Name> {
 /// A name with spaces around it is another attribute than the one that was meant. No cluster is
 /// founded with one, but one that exists must still start.
 pub(crate) fn require_well_spelled(attributes: &Attributes) -> Result<()> {
-    let Attributes { indexed, text, transactional } = attributes;
-    for (list, names) in [("indexed", indexed), ("text", text), ("transactional", transactional)] {
+    for (list, names) in attributes.lists() {
         if let Some(name) = names.iter().find(|name| name.trim() != name.as_str()) {
             let meant = name.trim();
             bail!(

@@ -1,14 +1,14 @@
-//! Searches and histories, a page at a time. Every page is from the first one's position.
+//! Searches, scans and histories, a page at a time. Every page is from the first one's position.
 
 use meridian_model::api::{At, Call, PageToken, Reply};
-use meridian_model::query::{Change, Search};
-use meridian_model::{Key, Position, limits};
+use meridian_model::query::{Change, EntityState, Search};
+use meridian_model::{Key, Position, ScanCursor, limits};
 
 use crate::calls::wrong_reply;
 use crate::transact::require_outside_transaction;
 use crate::{Client, Error};
 
-/// One page of a search or a history.
+/// One page of a search, a scan or a history.
 #[derive(Clone, Debug, PartialEq)]
 pub struct Page<T> {
     /// The snapshot that it is from, which is the same for every page of a query.
@@ -17,9 +17,11 @@ pub struct Page<T> {
     pub items: Vec<T>,
     /// The token for [`Pages::resume`], in this client or another. `None` on the last page.
     pub next: Option<PageToken>,
+    /// The hits of all pages, for a search that [asks for that](Search::count).
+    pub count: Option<u64>,
 }
 
-/// A search or a history, fetched a page at a time. Nothing is sent until [`Pages::next`] or
+/// A search, a scan or a history, fetched a page at a time. Nothing is sent until [`Pages::next`] or
 /// [`Pages::all`] is called.
 #[derive(Debug)]
 #[must_use]
@@ -30,6 +32,8 @@ pub struct Pages<T> {
     at: At,
     limit: u32,
     page: Option<PageToken>,
+    /// It is the same for every page, so only the first asks for it.
+    count: Option<u64>,
     finished: bool,
     is_unchecked: bool,
 }
@@ -37,11 +41,12 @@ pub struct Pages<T> {
 #[derive(Clone, Debug)]
 enum PagedQuery {
     Search(Search),
+    Scan(Key),
     History(Key),
 }
 
 impl Client {
-    /// Finds the keys of the entities that have all of the given values and words.
+    /// Finds the keys of the entities that meet all of the given conditions and have all of the words.
     ///
     /// ```no_run
     /// # use meridian_client::{Client, Error, model::query::Search};
@@ -56,10 +61,48 @@ impl Client {
     /// ```
     pub fn search(&self, search: Search) -> Pages<Key> {
         Pages::new(self, PagedQuery::Search(search), |reply| match reply {
-            Reply::Search { position, entities, next_page } => {
-                Some(Page { position, items: entities, next: next_page })
+            Reply::Search { position, entities, next_page, count, .. } => {
+                Some(Page { position, items: entities, next: next_page, count })
             }
             _ => None,
+        })
+    }
+
+    /// The same, but each hit comes with the [attributes](Search::attributes) that the search names.
+    ///
+    /// ```no_run
+    /// # use meridian_client::{Client, Error, model::query::{Filter, Search, Sort}};
+    /// # async fn example(client: Client) -> Result<(), Error> {
+    /// let overdue = Search {
+    ///     filters: vec![("eta".into(), Filter::LessThan(1_800_000_000.into()))],
+    ///     sort: Some(Sort::ascending("eta")),
+    ///     attributes: vec!["eta".into()],
+    ///     ..Search::default()
+    /// };
+    /// for (key, entity) in client.search_with_values(overdue).all().await? {
+    ///     println!("{key} was due at {:?}", entity.value("eta"));
+    /// }
+    /// # Ok(())
+    /// # }
+    /// ```
+    pub fn search_with_values(&self, search: Search) -> Pages<(Key, EntityState)> {
+        Pages::new(self, PagedQuery::Search(search), |reply| match reply {
+            Reply::Search { position, entities, next_page, values, count } => {
+                let bare = entities.into_iter().map(|key| (key, EntityState::default()));
+                let items = values.unwrap_or_else(|| bare.collect());
+                Some(Page { position, items, next: next_page, count })
+            }
+            _ => None,
+        })
+    }
+
+    /// Lists the entities whose keys start with `prefix`, in key order. One that is larger than a
+    /// page comes in parts, as the last item of a page and the first of the next.
+    pub fn scan(&self, prefix: impl Into<Key>) -> Pages<(Key, EntityState)> {
+        Pages::new(self, PagedQuery::Scan(prefix.into()), |reply| {
+            let next = ScanCursor::token_after(&reply);
+            let Reply::Scan { position, entities, .. } = reply else { return None };
+            Some(Page { position, items: entities, next, count: None })
         })
     }
 
@@ -67,7 +110,7 @@ impl Client {
     pub fn history(&self, entity: impl Into<Key>) -> Pages<Change> {
         Pages::new(self, PagedQuery::History(entity.into()), |reply| match reply {
             Reply::History { position, changes, next_page } => {
-                Some(Page { position, items: changes, next: next_page })
+                Some(Page { position, items: changes, next: next_page, count: None })
             }
             _ => None,
         })
@@ -77,7 +120,17 @@ impl Client {
 impl<T> Pages<T> {
     fn new(client: &Client, query: PagedQuery, unpack: fn(Reply) -> Option<Page<T>>) -> Self {
         let (client, at, limit) = (client.clone(), At::Recent, limits::DEFAULT_PAGE);
-        Self { client, query, unpack, at, limit, page: None, finished: false, is_unchecked: false }
+        Self {
+            client,
+            query,
+            unpack,
+            at,
+            limit,
+            page: None,
+            count: None,
+            finished: false,
+            is_unchecked: false,
+        }
     }
 
     /// Chooses the snapshot. The default is a recent one that includes this client's own writes.
@@ -95,7 +148,7 @@ impl<T> Pages<T> {
         Self { page: Some(page), ..self }
     }
 
-    /// Allows a search inside a [transaction](Client::transact), where it is otherwise invalid.
+    /// Allows a search or a scan inside a [transaction](Client::transact), where it is otherwise invalid.
     /// Nothing checks at the commit that it would still find the same entities.
     pub fn unchecked(self) -> Self {
         Self { is_unchecked: true, ..self }
@@ -107,17 +160,22 @@ impl<T> Pages<T> {
         if self.finished {
             return Ok(None);
         }
-        if matches!(self.query, PagedQuery::Search(_)) && !self.is_unchecked {
+        if !matches!(self.query, PagedQuery::History(_)) && !self.is_unchecked {
             require_outside_transaction()?;
         }
         let (limit, page, at) = (self.limit, self.page.clone(), self.at);
         let call = match self.query.clone() {
-            PagedQuery::Search(search) => Call::Search { search, limit, page, at },
+            PagedQuery::Search(mut search) => {
+                search.count &= self.count.is_none();
+                Call::Search { search, limit, page, at }
+            }
+            PagedQuery::Scan(prefix) => ScanCursor::call(prefix, limit, page, at)?,
             PagedQuery::History(entity) => Call::History { entity, limit, page, at },
         };
         let page = (self.unpack)(self.client.call(call).await?.reply).ok_or_else(wrong_reply)?;
         (self.page, self.finished) = (page.next.clone(), page.next.is_none());
-        Ok(Some(page))
+        self.count = self.count.or(page.count);
+        Ok(Some(Page { count: self.count, ..page }))
     }
 
     /// Fetches every remaining item into memory.

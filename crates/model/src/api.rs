@@ -144,6 +144,10 @@ pub enum Reply {
         position: Position,
         entities: Vec<Key>,
         next_page: Option<PageToken>,
+        /// The [attributes](Search::attributes) that were asked for, in the order of `entities`.
+        values: Option<Vec<(Key, EntityState)>>,
+        /// The hits of all pages, if that was [asked for](Search::count).
+        count: Option<u64>,
     },
     History {
         position: Position,
@@ -423,9 +427,33 @@ pub enum At {
     Time(Date),
 }
 
+impl At {
+    /// Refuses a page token for `position`, unless that is a snapshot which this allows.
+    pub fn require_page_at(self, position: Position, may_be_latest: bool) -> Result<(), Error> {
+        let is_met = match self {
+            // A time is checked once it has been turned into a position.
+            Self::Recent | Self::Time(_) => true,
+            Self::Exactly(wanted) => position == wanted,
+            Self::AtLeast(least) => position >= least,
+            Self::Latest => may_be_latest,
+        };
+        is_met.then_some(()).ok_or_else(|| {
+            Error::invalid(format!(
+                "the page token is for position {position}, and the request asks for another snapshot"
+            ))
+        })
+    }
+}
+
 /// Where the next page starts, and at which position. Opaque to clients.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct PageToken(pub String);
+
+impl PageToken {
+    pub fn misfit() -> Error {
+        Error::invalid("the page token is malformed, or is for another query")
+    }
+}
 
 /// Named for what the caller should do.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]

@@ -117,6 +117,10 @@ impl Query {
             Self::Get(entities) => entities.iter().map(|(key, it)| read(key, it)).sum(),
             Self::Conflicts(reads) => reads.iter().map(|it| read(&it.entity, &it.attributes)).sum(),
             Self::Search { search, .. } => search.cost(),
+            Self::Select { search, after, .. } => {
+                let value = after.as_ref().and_then(|hit| hit.value.as_ref());
+                search.cost() + value.map_or(0, |it| it.0.len())
+            }
             Self::Scan { .. }
             | Self::History { .. }
             | Self::Events { .. }
@@ -130,7 +134,11 @@ impl Query {
 impl Search {
     pub fn cost(&self) -> usize {
         let terms = self.equals.iter().map(|(name, it)| attribute(name, Some(it.as_ref())));
-        self.text.len() + terms.sum::<usize>()
+        let filters = self.filters.iter().flat_map(|(name, filter)| {
+            filter.operands().iter().map(|it| attribute(name, Some(it.as_ref())))
+        });
+        let names = self.attributes.iter().map(|name| attribute(name, None));
+        self.text.len() + terms.chain(filters).chain(names).sum::<usize>()
     }
 }
 

@@ -24,6 +24,8 @@ pub const PARTS: usize = 32_768;
 pub const CONDITION_DEPTH: usize = 8;
 /// Conditions and words in one search.
 pub const SEARCH_TERMS: usize = 32;
+/// The values of all the `any_of` conditions in one search.
+pub const SEARCH_CHOICES: usize = 1_000;
 /// What a search's words may be cut into: in scripts without spaces, each pair of characters is a part.
 pub const SEARCH_PARTS: usize = 256;
 /// A search's text, unless it is all ASCII.

@@ -135,7 +135,13 @@ fn a_large_answer_is_encoded_on_another_thread_while_pings_are_answered() {
             GatewayJob::Ping(ping) => ping.answer(),
             GatewayJob::Call(_, caller) => {
                 let (position, entities) = (Position(1), vec!["k".repeat(1 << 20).into()]);
-                let reply = Reply::Search { position, entities, next_page: None };
+                let reply = Reply::Search {
+                    position,
+                    entities,
+                    next_page: None,
+                    values: None,
+                    count: None,
+                };
                 let bookmark = Bookmark::at(ClusterId(1), position);
                 caller.send(Ok(CallResponse { reply, bookmark, stamp: None }));
             }

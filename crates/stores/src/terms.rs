@@ -3,11 +3,13 @@
 
 use std::collections::BTreeSet;
 
+use meridian_model::query::SortKey;
 use meridian_model::{Attributes, Format, FormatRegistry, StoreKind, ValueRef, codec, words};
 
-/// An exact value of an `indexed` attribute, or a word of any `text` attribute.
+/// An exact value of an `indexed` attribute, a word of any `text` attribute, or the sort key of an
+/// `ordered` attribute.
 ///
-/// No term's bytes are a prefix of another's. They can be as long as a value.
+/// Its bytes can be as long as a value.
 #[derive(Clone, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub struct Term(Vec<u8>);
 
@@ -16,13 +18,50 @@ pub struct Term(Vec<u8>);
 pub(crate) struct TermKinds {
     exact: bool,
     words: bool,
+    ordered: bool,
+}
+
+/// The first byte of an `ordered` attribute's term. A hash of the attribute's name follows, and then
+/// a sort key.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(crate) enum OrderedTerm {
+    Short = 2,
+    /// Too long to share a page with its neighbours' values.
+    Long,
+    /// The start of a `Long`, which stands in for it among those.
+    Cut,
+}
+
+impl OrderedTerm {
+    const HEAD_BYTES: usize = 5;
+    const SHORT_BYTES: usize = 256;
+    const CUT_BYTES: usize = 32;
+
+    /// With its sort key. `None` for any other kind of term.
+    #[inline]
+    pub(crate) fn parse(term: &[u8]) -> Option<(Self, &[u8])> {
+        let first = *term.first()?;
+        let kind =
+            [Self::Short, Self::Long, Self::Cut].into_iter().find(|it| *it as u8 == first)?;
+        Some((kind, term.get(Self::HEAD_BYTES..)?))
+    }
+
+    /// The `Cut` of a term, if that is `Long`.
+    pub(crate) fn cut(term: &[u8]) -> Option<Vec<u8>> {
+        (term[0] == Self::Long as u8)
+            .then(|| [&[Self::Cut as u8], &term[1..Self::CUT_BYTES]].concat())
+    }
 }
 
 impl TermKinds {
-    const WORDS: Self = Self { exact: false, words: true };
+    const WORDS: Self = Self { exact: false, words: true, ordered: false };
 
     pub(crate) fn of(attributes: &Attributes, name: &str) -> Self {
-        Self { exact: attributes.is_indexed(name), words: attributes.is_text(name) }
+        Self {
+            exact: attributes.is_indexed(name),
+            words: attributes.is_text(name),
+            ordered: attributes.is_ordered(name),
+        }
     }
 }
 
@@ -49,6 +88,10 @@ impl Term {
     ) {
         if uses.exact {
             visit(self.set_exact(name, value));
+        }
+        if uses.ordered {
+            visit(self.set_ordered(name, value));
+            OrderedTerm::cut(&self.0).into_iter().for_each(|cut| visit(&Self(cut)));
         }
         let (ValueRef::String(text), true) = (value, uses.words) else { return };
         // ASCII punctuation ends a word in any text, so only some pieces need Unicode's tables.
@@ -103,6 +146,17 @@ impl Term {
         };
         self.0.clear();
         codec::encode_into(&(Self::EXACT, attribute, value), &mut self.0);
+        self
+    }
+
+    fn set_ordered(&mut self, attribute: &str, value: ValueRef<'_>) -> &Self {
+        self.0.clear();
+        self.0.push(OrderedTerm::Short as u8);
+        self.0.extend((codec::hash(attribute.as_bytes()) as u32).to_le_bytes());
+        SortKey::append(value, &mut self.0);
+        if self.0.len() > OrderedTerm::SHORT_BYTES {
+            self.0[0] = OrderedTerm::Long as u8;
+        }
         self
     }
 

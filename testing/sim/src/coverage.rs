@@ -82,6 +82,9 @@ impl PathCoverage {
             Ok(Reply::Transact(_)) => "answer: verdict",
             Ok(Reply::Read { .. }) => "answer: read",
             Ok(Reply::PendingRead { .. }) => "answer: read, with pending values",
+            Ok(Reply::Search { next_page: None, count: Some(1..), values: Some(_), .. }) => {
+                "answer: search, counted, with values"
+            }
             Ok(Reply::Search { next_page: Some(_), .. }) => "answer: search, with more",
             Ok(Reply::Search { .. }) => "answer: search",
             Ok(Reply::History { .. }) => "answer: history",

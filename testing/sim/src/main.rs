@@ -18,7 +18,8 @@ struct SimArgs {
     /// from 200000000 on, each replaces machines; from 225000000 on, each restores a region,
     /// and from 240000000 on does not tell it;
     /// from 250000000 on, each deposes leaders; from 400000000 on, each moves roles;
-    /// from 480000000 on, each also replaces shards;
+    /// from 470000000 on, clients filter, sort and count;
+    /// from 480000000 on, each changes machines and replaces shards;
     /// from 490000000 on, each has a retention or daily bases of seconds;
     /// from 500000000 on, each has a large cluster;
     /// from 600000000 on, each has narrow links, and from 650000000 on it recovers under load;

@@ -1,7 +1,8 @@
 //! A sweep proves something only about the paths that it reaches.
 
 use meridian_sim::{
-    DEPOSED_LEADERS, FORGETFUL, REPLACEMENTS, RETENTION, ROLLBACKS, SNAPSHOTS, WIDE, assert_sweep,
+    DEPOSED_LEADERS, FORGETFUL, REPLACEMENTS, RETENTION, ROLLBACKS, SEARCHES, SNAPSHOTS, WIDE,
+    assert_sweep,
 };
 
 #[test]
@@ -84,4 +85,9 @@ fn a_region_that_is_restored_and_not_told_loses_only_regional_acks_and_says_so()
         "snapshots: rejoined without some acks",
     ];
     assert_sweep(SNAPSHOTS..SNAPSHOTS + 40, &paths);
+}
+
+#[test]
+fn filtered_sorted_and_counted_searches_equal_a_scan_among_faults() {
+    assert_sweep(SEARCHES..SEARCHES + 16, &["answer: search, counted, with values"]);
 }

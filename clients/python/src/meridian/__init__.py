@@ -10,6 +10,7 @@ Every error means that the call had no effect, except `Unknown`, which `settle` 
 from ._async import AsyncAttempt, AsyncClient
 from ._errors import Contended, DeclinedError, Denied, Error, Invalid, Refused, TooOld, Unknown
 from ._resend import PreparedRequest
+from ._search import EntityPage, Filter
 from ._sync import Attempt, Client
 from ._types import (
     Change,
@@ -43,10 +44,12 @@ __all__ = [
     "Declined",
     "DeclinedError",
     "Denied",
+    "EntityPage",
     "Entry",
     "Error",
     "Event",
     "Expired",
+    "Filter",
     "Invalid",
     "Outcome",
     "Page",

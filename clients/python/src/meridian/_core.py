@@ -13,7 +13,9 @@ from typing import Any, Generic, Self, TypeVar
 
 import httpx
 
+from ._errors import Invalid
 from ._resend import REGION_HEADER, Answer, Broken, PreparedRequest, Writes, Written
+from ._search import EntityPage, Where, encode_where, parse_hits, parse_scan
 from ._session import Credentials, Session, this_process
 from ._types import (
     Change,
@@ -21,8 +23,6 @@ from ._types import (
     Outcome,
     Page,
     Snapshot,
-    Value,
-    encode,
     parse_entities,
     parse_outcome,
 )
@@ -61,6 +61,21 @@ def listed(given: str | Iterable[str]) -> list[str]:
 
 def given(**fields: Any) -> Json:
     return {name: value for name, value in fields.items() if value is not None}
+
+
+def search_fields(
+    where: Where | None,
+    text: str,
+    sort: str | None,
+    descending: bool,
+    attributes: str | Iterable[str],
+    count: bool,
+) -> Json:
+    if descending and sort is None:
+        raise Invalid("`descending` needs `sort`")
+    order = None if sort is None else {"attribute": sort, "descending": descending}
+    extras = given(sort=order, attributes=listed(attributes) or None, count=count or None)
+    return {"where": encode_where(where), "text": text, **extras}
 
 
 def page_fields(
@@ -236,16 +251,13 @@ class Core(Generic[Http, Permits]):
             self._session, "read", body, lambda it: Snapshot(it["position"], parse_entities(it))
         )
 
-    def _search(
-        self, where: dict[str, Value], text: str, fields: Json
-    ) -> PreparedRequest[Page[str]]:
-        def parse(json: Json) -> Page[str]:
-            return Page(json["position"], json["entities"], json["next_page"])
+    def _search(self, body: Json, count: int | None) -> PreparedRequest[EntityPage]:
+        """Every page has the same count, so one that is known is not asked for again."""
+        body = body if count is None else {**body, "count": False}
+        return PreparedRequest(self._session, "search", body, lambda it: parse_hits(it, count))
 
-        values = {name: encode(value) for name, value in where.items()}
-        return PreparedRequest(
-            self._session, "search", {"where": values, "text": text, **fields}, parse
-        )
+    def _scan(self, prefix: str, fields: Json) -> PreparedRequest[EntityPage]:
+        return PreparedRequest(self._session, "scan", {"prefix": prefix, **fields}, parse_scan)
 
     def _history(self, entity: str, fields: Json) -> PreparedRequest[Page[Change]]:
         def parse(json: Json) -> Page[Change]:

@@ -2,16 +2,25 @@
 
 import threading
 import time
-from collections.abc import Callable, Generator, Iterable, Iterator, Mapping
+from collections.abc import Callable, Generator, Iterable, Iterator
 from contextlib import closing, suppress
 from datetime import datetime
 from typing import Any, Self
 
 import httpx
 
-from ._core import CALLS_AT_ONCE, TRANSPORT_ERRORS, Core, answered, broken, page_fields
+from ._core import (
+    CALLS_AT_ONCE,
+    TRANSPORT_ERRORS,
+    Core,
+    answered,
+    broken,
+    page_fields,
+    search_fields,
+)
 from ._forgotten import StreamSearch
 from ._resend import TOO_MANY_CALLS, Answer, Broken, PreparedRequest, Send, Steps, Written
+from ._search import EntityPage, Where
 from ._transact import BaseAttempt, require_outside_transaction
 from ._types import Change, Event, Outcome, Page, Snapshot, T, Transacted, Value
 from ._updates import Condition, Update
@@ -150,8 +159,39 @@ class Client(Core[httpx.Client, threading.Semaphore]):
 
     def search(
         self,
-        where: Mapping[str, Value] | None = None,
+        where: Where | None = None,
         text: str = "",
+        *,
+        sort: str | None = None,
+        descending: bool = False,
+        attributes: str | Iterable[str] = (),
+        count: bool = False,
+        limit: int = 100,
+        page: str | None = None,
+        at: int | None = None,
+        at_time: datetime | str | None = None,
+        at_least: int | None = None,
+        latest: bool = False,
+        unchecked: bool = False,
+    ) -> Iterator[EntityPage]:
+        """The keys that match, `limit` at a time. Every page is from the first one's position.
+
+        Nothing checks a search at a commit, so in a transaction's function it must be `unchecked`.
+        """
+        question, total = search_fields(where, text, sort, descending, attributes, count), None
+        while True:
+            if not unchecked:
+                require_outside_transaction()
+            fields = {"limit": limit, **page_fields(at, at_time, at_least, latest, page)}
+            found = self.settle(self._search(question | fields, total))
+            total = found.count
+            yield found
+            if (page := found.next) is None:
+                return
+
+    def scan(
+        self,
+        prefix: str = "",
         *,
         limit: int = 100,
         page: str | None = None,
@@ -160,16 +200,16 @@ class Client(Core[httpx.Client, threading.Semaphore]):
         at_least: int | None = None,
         latest: bool = False,
         unchecked: bool = False,
-    ) -> Iterator[Page[str]]:
-        """The keys that match, `limit` at a time. Every page is from the first one's position.
+    ) -> Iterator[EntityPage]:
+        """The entities whose keys start with `prefix`, in key order, in pages like a search's.
 
-        Nothing checks a search at a commit, so in a transaction's function it must be `unchecked`.
+        One that is larger than a page comes in parts: last on one page, and first on the next.
         """
         while True:
             if not unchecked:
                 require_outside_transaction()
             fields = {"limit": limit, **page_fields(at, at_time, at_least, latest, page)}
-            found = self.settle(self._search(dict(where or {}), text, fields))
+            found = self.settle(self._scan(prefix, fields))
             yield found
             if (page := found.next) is None:
                 return

@@ -55,7 +55,8 @@ def require_outside_transaction() -> None:
     """A search's hits are not checked at the commit, so a function must not trust them."""
     if (attempt := _ATTEMPT.get()) and attempt._is_running:
         raise Invalid(
-            "a transaction does not protect a search, so its hits may have changed by the commit; "
+            "a transaction does not protect a search or a scan, so its hits may have changed by "
+            "the commit; "
             "keep a counter or a list in an entity and read that, or pass unchecked=True"
         )
 

@@ -6,6 +6,7 @@
 mod bulk;
 mod request;
 mod response;
+mod search;
 mod strict;
 mod transaction;
 

@@ -5,11 +5,13 @@ use std::collections::BTreeSet;
 use meridian_model::api::{Ack, Call, CallRequest, Error, IdempotencyKey, PageToken, PlainWrite};
 use meridian_model::query::{KeyFilter, Search};
 use meridian_model::{
-    Bookmark, Buckets, Changes, Key, Position, RequestId, Selection, Transaction, limits,
+    Bookmark, Buckets, Changes, Key, Position, RequestId, ScanCursor, Selection, Transaction,
+    limits,
 };
 use serde::Deserialize;
 
-use super::strict::{BoundedList, ByName, Scalar, StrictObject, entries, items, parse};
+use super::search::{SortJson, WhereJson, conditions};
+use super::strict::{BoundedList, ByName, Scalar, StrictObject, items, parse};
 use super::transaction::{AttributeNames, ConditionJson, IntentJson, ReadJson, objects, selection};
 use crate::snapshot;
 use crate::watch::{self, Start, WatchCursor};
@@ -22,6 +24,7 @@ pub enum Endpoint {
     Transact,
     Read,
     Search,
+    Scan,
     History,
     Verify,
     Import,
@@ -29,12 +32,13 @@ pub enum Endpoint {
 }
 
 impl Endpoint {
-    pub const PATHS: [(&str, Self); 9] = [
+    pub const PATHS: [(&str, Self); 10] = [
         ("/v1/write", Self::Write),
         ("/v1/writes", Self::Writes),
         ("/v1/transact", Self::Transact),
         ("/v1/read", Self::Read),
         ("/v1/search", Self::Search),
+        ("/v1/scan", Self::Scan),
         ("/v1/history", Self::History),
         ("/v1/verify", Self::Verify),
         ("/v1/import", Self::Import),
@@ -49,6 +53,7 @@ impl Endpoint {
             Self::Transact => transact(parse(body)?),
             Self::Read => read(parse(body)?),
             Self::Search => search(parse(body)?),
+            Self::Scan => scan(parse(or_empty)?),
             Self::History => history(parse(body)?),
             Self::Verify => {
                 let VerifyBody { resume, bookmark, timeout_ms } = parse(or_empty)?;
@@ -230,8 +235,11 @@ fn read(body: ReadBody) -> Result<CallRequest, Error> {
 }
 
 body!(SearchBody {
-    r#where: Option<ByName<Scalar>>,
+    r#where: Option<ByName<WhereJson>>,
     text: Option<String>,
+    sort: Option<StrictObject<SortJson>>,
+    attributes: AttributeNames,
+    count: Option<bool>,
     limit: Option<u32>,
     page: Option<String>,
     at: Option<u64>,
@@ -241,13 +249,36 @@ body!(SearchBody {
 });
 
 fn search(body: SearchBody) -> Result<CallRequest, Error> {
-    let equals = entries(body.r#where).map(|(name, value)| (name, value.0)).collect();
     let call = Call::Search {
-        search: Search { equals, text: body.text.unwrap_or_default(), ..Default::default() },
+        search: Search {
+            text: body.text.unwrap_or_default(),
+            sort: body.sort.map(Into::into),
+            attributes: items(body.attributes).collect(),
+            count: body.count == Some(true),
+            ..conditions(body.r#where)
+        },
         limit: body.limit.unwrap_or(limits::DEFAULT_PAGE),
         page: body.page.map(PageToken),
         at: snapshot(body.at, body.at_time.as_deref(), body.at_least, body.latest == Some(true))?,
     };
+    request(call, body.bookmark, body.timeout_ms)
+}
+
+body!(ScanBody {
+    prefix: Option<Key>,
+    limit: Option<u32>,
+    page: Option<String>,
+    at: Option<u64>,
+    at_time: Option<String>,
+    at_least: Option<u64>,
+    latest: Option<bool>,
+});
+
+fn scan(body: ScanBody) -> Result<CallRequest, Error> {
+    let at = snapshot(body.at, body.at_time.as_deref(), body.at_least, body.latest == Some(true))?;
+    let (prefix, limit) =
+        (body.prefix.unwrap_or_default(), body.limit.unwrap_or(limits::DEFAULT_PAGE));
+    let call = ScanCursor::call(prefix, limit, body.page.map(PageToken), at)?;
     request(call, body.bookmark, body.timeout_ms)
 }
 

@@ -2,7 +2,7 @@
 
 use meridian_model::api::{CallResponse, Code, CopyDigest, Error, Reply};
 use meridian_model::{
-    Changes, Cluster, Conflict, Decline, Field, Outcome, Position, Value, ValueRef,
+    Changes, Cluster, Conflict, Decline, Field, Outcome, Position, ScanCursor, Value, ValueRef,
 };
 use serde::ser::SerializeMap;
 use serde::{Serialize, Serializer};
@@ -73,8 +73,12 @@ impl Serialize for ResponseBody<'_> {
                 let pending = pending.iter().map(|(field, it)| found(field, it.as_ref(), false));
                 json!({"pending": Json::from_iter(pending)})
             }
-            Reply::Search { position, entities, next_page } => {
+            Reply::Search { position, entities, next_page, values, count } => {
                 page(&mut map, *position, "entities", entities)?;
+                values
+                    .iter()
+                    .try_for_each(|it| map.serialize_entry("values", &bulk::entities(it)))?;
+                count.iter().try_for_each(|count| map.serialize_entry("count", count))?;
                 json!({"next_page": next_page})
             }
             Reply::History { position, changes, next_page } => {
@@ -83,7 +87,8 @@ impl Serialize for ResponseBody<'_> {
             }
             Reply::Scan { position, entities, more, partial } => {
                 page(&mut map, *position, "entities", &bulk::entities(entities))?;
-                json!({"more": more, "partial": partial})
+                let next_page = ScanCursor::token_after(&response.reply);
+                json!({"more": more, "partial": partial, "next_page": next_page})
             }
             Reply::Events { entries, through, more } => {
                 page(&mut map, *through, "entries", &bulk::entries(entries, cluster))?;

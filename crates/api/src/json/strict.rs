@@ -162,7 +162,7 @@ pub fn parse_value(json: &str) -> Result<Option<Value>, Error> {
 }
 
 /// `json` is one well-formed JSON value.
-fn scalar(json: &str) -> Result<Value, &'static str> {
+pub(super) fn scalar(json: &str) -> Result<Value, &'static str> {
     const SHAPE: &str = r#"a value must be a string, a number, a boolean or {"base64": "..."}"#;
 
     #[derive(Deserialize)]

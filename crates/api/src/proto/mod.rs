@@ -8,6 +8,7 @@ mod codec;
 mod data;
 mod request;
 mod response;
+mod search;
 mod transaction;
 
 pub use request::{UnaryMethod, decode_request, decode_session, decode_watch, encode_request};

@@ -135,8 +135,10 @@ fn write_call(call: &Call, out: &mut ProtoWriter<'_>) {
         }
         Call::Read { entities, at } => out.put(1, entities).put(2, at),
         Call::PipelinedRead { entities, at } => out.put(1, entities).put(2, at).put(3, &true),
-        Call::Search { search: Search { equals, text, key_scope: _ }, limit, page, at } => {
-            out.put(1, equals).put(2, text).put(3, limit).put(4, page).put(5, at)
+        Call::Search { search, limit, page, at } => {
+            let Search { equals, text, key_scope: _, filters, sort, attributes, count } = search;
+            out.put(1, equals).put(2, text).put(3, limit).put(4, page).put(5, at);
+            out.put(6, filters).put(7, sort).put(8, attributes).put(9, &count.then_some(true))
         }
         Call::History { entity, limit, page, at } => {
             out.put(1, entity).put(2, limit).put(3, page).put(4, at)
@@ -165,7 +167,15 @@ fn read_request(number: usize, it: &ProtoReader<'_>) -> Decoded<CallRequest> {
         }
         READ => Call::read(it.get(1)?, it.get(2)?, it.get(3)?),
         SEARCH => {
-            let search = Search { equals: it.get(1)?, text: it.get(2)?, key_scope };
+            let search = Search {
+                equals: it.get(1)?,
+                text: it.get(2)?,
+                key_scope,
+                filters: it.get(6)?,
+                sort: it.get(7)?,
+                attributes: it.get(8)?,
+                count: it.get(9)?,
+            };
             Call::Search { search, limit: limit(3)?, page: it.get(4)?, at: it.get(5)? }
         }
         HISTORY => {

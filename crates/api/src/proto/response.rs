@@ -132,8 +132,8 @@ fn write_response(response: &CallResponse, out: &mut ProtoWriter<'_>) {
         Reply::PendingRead { position, entities, pending } => {
             out.put(1, position).put(2, entities).put(3, pending)
         }
-        Reply::Search { position, entities, next_page } => {
-            out.put(1, position).put(2, entities).put(3, next_page)
+        Reply::Search { position, entities, next_page, values, count } => {
+            out.put(1, position).put(2, entities).put(3, next_page).put(4, values).put(5, count)
         }
         Reply::History { position, changes, next_page } => {
             out.put(1, position).put(2, changes).put(3, next_page)
@@ -164,9 +164,13 @@ fn read_response(number: usize, it: &ProtoReader<'_>) -> Decoded<CallResponse> {
             Reply::PendingRead { position: it.get(1)?, entities: it.get(2)?, pending: it.get(3)? }
         }
         READ => Reply::Read { position: it.get(1)?, entities: it.get(2)? },
-        SEARCH => {
-            Reply::Search { position: it.get(1)?, entities: it.get(2)?, next_page: it.get(3)? }
-        }
+        SEARCH => Reply::Search {
+            position: it.get(1)?,
+            entities: it.get(2)?,
+            next_page: it.get(3)?,
+            values: it.get(4)?,
+            count: it.get(5)?,
+        },
         HISTORY => {
             Reply::History { position: it.get(1)?, changes: it.get(2)?, next_page: it.get(3)? }
         }

@@ -27,8 +27,10 @@ pub(crate) enum CallCommand {
     Read(query::ReadArgs),
     /// Write several entities atomically, if nothing that you read has changed.
     Transact(write::TransactArgs),
-    /// Find entities by exact values and by words.
+    /// Find entities by values, ranges and words; sort them, and count them.
     Search(query::SearchArgs),
+    /// List the entities whose keys start with a prefix, in key order.
+    Scan(query::ScanArgs),
     /// List the writes to one entity, oldest first.
     History(query::HistoryArgs),
     /// Follow the writes as they commit.
@@ -91,6 +93,7 @@ pub(crate) async fn run(context: &GlobalArgs, command: CallCommand) -> Result<Ex
         CallCommand::Transact(transact) => transact.run(&cli.client, cli.origin).await,
         CallCommand::Read(read) => cli.client.call(read.call()).await,
         CallCommand::Search(search) => search.run(&cli.client).await,
+        CallCommand::Scan(scan) => scan.run(&cli.client).await,
         CallCommand::History(history) => history.run(&cli.client).await,
         CallCommand::Verify(_) => cli.verify().await,
         CallCommand::Watch(watch) => {
@@ -108,6 +111,7 @@ impl<'a> CliClient<'a> {
             CallCommand::Transact(transact) => (&transact.connection, usual),
             CallCommand::Read(read) => (&read.connection, usual),
             CallCommand::Search(search) => (&search.connection, usual),
+            CallCommand::Scan(scan) => (&scan.connection, usual),
             CallCommand::Watch(watch) => (&watch.connection, usual),
             // The archive is the last store to see a write.
             CallCommand::History(history) => (&history.connection, 4 * usual),

@@ -1,8 +1,9 @@
-//! `meridian read`, `search` and `history`.
+//! `meridian read`, `search`, `scan` and `history`.
 
 use meridian_client::{Client, Error, Page, Pages};
 use meridian_model::api::{At, Call, CallResponse, PageToken, Reply};
-use meridian_model::{Date, Key, Name, Position, Selection, limits, query};
+use meridian_model::query::{EntityState, Filter, Search, Sort};
+use meridian_model::{Date, Key, Name, Position, ScanCursor, Selection, Value, limits};
 
 use super::ConnectionArgs;
 use super::syntax::{self, SearchTermArg};
@@ -103,11 +104,26 @@ impl ReadArgs {
 }
 
 #[derive(clap::Args)]
-#[command(after_help = "Example:\n  meridian search status=loaded frozen fish")]
+#[command(after_help = "Examples:\n  meridian search status=loaded frozen fish\n  \
+    meridian search status=held status=late 'eta<1800000000' --sort eta -a eta --count --limit 10")]
 pub(crate) struct SearchArgs {
-    /// Exact values of indexed attributes, and words of text attributes; all must match
-    #[arg(required = true, value_name = "ATTRIBUTE=VALUE|WORD", value_parser = syntax::term)]
+    /// Values of indexed attributes, bounds (< <= > >=) of ordered ones, and words of text ones.
+    /// All must match, but an attribute that is given several values may have any of them
+    #[arg(required_unless_present = "sort", value_name = "ATTRIBUTE=VALUE|WORD")]
+    #[arg(value_parser = syntax::term)]
     terms: Vec<SearchTermArg>,
+    /// Sort by this ordered attribute; hits that lack it come last
+    #[arg(long, value_name = "ATTRIBUTE")]
+    sort: Option<Name>,
+    /// Put the greatest first
+    #[arg(long, requires = "sort")]
+    descending: bool,
+    /// Show these attributes of each hit
+    #[arg(short, long, value_delimiter = ',', value_parser = listed_name, alias = "attribute")]
+    attributes: Vec<Name>,
+    /// Count the hits of all pages; with --limit 0, do only that
+    #[arg(long)]
+    count: bool,
     #[command(flatten)]
     paging: PagingArgs,
     #[command(flatten)]
@@ -118,19 +134,83 @@ pub(crate) struct SearchArgs {
 
 impl SearchArgs {
     pub(super) async fn run(self, client: &Client) -> Result<CallResponse, Error> {
-        let (mut equals, mut words) = (Vec::new(), Vec::new());
-        for term in self.terms {
+        let Self { terms, sort, descending, attributes, count, paging, snapshot, connection } =
+            self;
+        let (sort, has_values) =
+            (sort.map(|attribute| Sort { attribute, descending }), !attributes.is_empty());
+        let (mut search, mut words) =
+            (Search { sort, attributes, count, ..Search::default() }, Vec::new());
+        for term in terms {
             match term {
-                SearchTermArg::Equals(name, value) => equals.push((name, value)),
+                SearchTermArg::Equals(name, value) => add_choice(&mut search, name, value),
+                SearchTermArg::Bound(name, filter) => search.filters.push((name, filter)),
                 SearchTermArg::Words(text) => words.push(text),
             }
         }
-        let pages =
-            client.search(query::Search { equals, text: words.join(" "), ..Default::default() });
-        let pages = pages.at(self.snapshot.choice(&self.connection));
-        let Page { position, items, next } = self.paging.fetch(pages).await?;
-        Ok(response(client, Reply::Search { position, entities: items, next_page: next }))
+        let pages = client.search_with_values(Search { text: words.join(" "), ..search });
+        let Page { position, items, next, count } =
+            paging.fetch(pages.at(snapshot.choice(&connection))).await?;
+        let entities = items.iter().map(|(key, _)| key.clone()).collect();
+        let values = has_values.then_some(items);
+        Ok(response(client, Reply::Search { position, entities, next_page: next, values, count }))
     }
+}
+
+/// An attribute that is given several values may have any of them.
+fn add_choice(Search { equals, filters, .. }: &mut Search, name: Name, value: Value) {
+    if let Some(nth) = equals.iter().position(|(its, _)| *its == name) {
+        return filters.push((name, Filter::AnyOf(vec![equals.remove(nth).1, value])));
+    }
+    for (_, filter) in filters.iter_mut().filter(|(its, _)| *its == name) {
+        if let Filter::AnyOf(values) = filter {
+            return values.push(value);
+        }
+    }
+    equals.push((name, value));
+}
+
+#[derive(clap::Args)]
+#[command(after_help = "Example:\n  meridian scan shipment/ --limit 20")]
+pub(crate) struct ScanArgs {
+    /// How their keys start [default: every entity]
+    prefix: Option<Key>,
+    #[command(flatten)]
+    paging: PagingArgs,
+    #[command(flatten)]
+    snapshot: SnapshotArgs,
+    #[command(flatten)]
+    pub(super) connection: ConnectionArgs,
+}
+
+impl ScanArgs {
+    pub(super) async fn run(self, client: &Client) -> Result<CallResponse, Error> {
+        let (prefix, at) =
+            (self.prefix.unwrap_or_default(), self.snapshot.choice(&self.connection));
+        let (mut page, mut all) = (self.paging.page.map(PageToken), Vec::new());
+        loop {
+            let call = ScanCursor::call(prefix.clone(), self.paging.limit, page, at)?;
+            let mut response = client.call(call).await?;
+            page = ScanCursor::token_after(&response.reply).filter(|_| self.paging.all);
+            let Reply::Scan { entities, .. } = &mut response.reply else { return Ok(response) };
+            all.append(entities);
+            if page.is_none() {
+                *entities = joined(all);
+                return Ok(response);
+            }
+        }
+    }
+}
+
+/// Puts together the parts of each entity that was larger than a page.
+fn joined(mut parts: Vec<(Key, EntityState)>) -> Vec<(Key, EntityState)> {
+    parts.dedup_by(|part, whole| {
+        let is_same = part.0 == whole.0;
+        if is_same {
+            whole.1.cells.append(&mut part.1.cells);
+        }
+        is_same
+    });
+    parts
 }
 
 #[derive(clap::Args)]
@@ -148,7 +228,7 @@ pub(crate) struct HistoryArgs {
 impl HistoryArgs {
     pub(super) async fn run(self, client: &Client) -> Result<CallResponse, Error> {
         let pages = client.history(self.entity).at(self.snapshot.choice(&self.connection));
-        let Page { position, items, next } = self.paging.fetch(pages).await?;
+        let Page { position, items, next, .. } = self.paging.fetch(pages).await?;
         Ok(response(client, Reply::History { position, changes: items, next_page: next }))
     }
 }

@@ -4,7 +4,9 @@ use meridian_api::{json, verify};
 use meridian_model::api::{CallResponse, CopyDigest, PageToken, Reply};
 use meridian_model::query::Digest;
 use meridian_model::query::{Change, ChangeEvent, EntityState};
-use meridian_model::{Cluster, Conflict, Date, Decline, Key, Outcome, Position, Value, Write};
+use meridian_model::{
+    Cluster, Conflict, Date, Decline, Key, Outcome, Position, ScanCursor, Value, Write,
+};
 
 pub(super) fn response(response: &CallResponse, cluster: &Cluster) -> String {
     let lines = match &response.reply {
@@ -14,15 +16,21 @@ pub(super) fn response(response: &CallResponse, cluster: &Cluster) -> String {
         }
         Reply::Writes(results) => results.iter().map(|result| format!("{result:?}")).collect(),
         Reply::Transact(verdict) => outcome(verdict),
-        Reply::Read { position, entities }
-        | Reply::PendingRead { position, entities, .. }
-        | Reply::Scan { position, entities, more: false, .. } => {
+        Reply::Read { position, entities } | Reply::PendingRead { position, entities, .. } => {
             entities.iter().flat_map(entity).chain([format!("at position {position}")]).collect()
         }
-        Reply::Scan { entities, more: true, .. } => entities.iter().flat_map(entity).collect(),
-        Reply::Search { position, entities, next_page } => {
+        Reply::Scan { position, entities, .. } => {
+            let next_page = ScanCursor::token_after(&response.reply);
             let end = end_of_page(entities.len(), *position, next_page.as_ref());
-            entities.iter().map(Key::to_string).chain([end]).collect()
+            entities.iter().flat_map(entity).chain([end]).collect()
+        }
+        Reply::Search { position, entities, next_page, values, count } => {
+            let end = end_of_page(entities.len(), *position, next_page.as_ref());
+            let hits: Vec<String> = match values {
+                Some(values) => values.iter().flat_map(entity).collect(),
+                None => entities.iter().map(Key::to_string).collect(),
+            };
+            hits.into_iter().chain([end]).chain(count.map(|it| format!("{it} in all"))).collect()
         }
         Reply::History { position, changes, next_page } => {
             let end = end_of_page(changes.len(), *position, next_page.as_ref());
@@ -51,6 +59,15 @@ pub(super) fn response(response: &CallResponse, cluster: &Cluster) -> String {
         Reply::Import { position } => vec![format!("imported at {position}")],
     };
     lines.join("\n")
+}
+
+/// A watch goes on by itself, so the pages of its snapshot are shown as one read.
+pub(super) fn watch_step(step: &CallResponse, cluster: &Cluster) -> String {
+    let Reply::Scan { position, entities, more, .. } = &step.reply else {
+        return response(step, cluster);
+    };
+    let end = (!more).then(|| format!("at position {position}"));
+    Vec::from_iter(entities.iter().flat_map(entity).chain(end)).join("\n")
 }
 
 fn value(value: Option<&Value>) -> String {

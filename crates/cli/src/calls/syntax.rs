@@ -5,6 +5,7 @@
 
 use meridian_api::json;
 use meridian_model::api::IdempotencyKey;
+use meridian_model::query::Filter;
 use meridian_model::{
     Condition, Edit, Field, Name, Position, Read, RequestId, Selection, Test, Value, WriteIntent,
     WriteTarget,
@@ -42,14 +43,23 @@ pub(super) fn change(text: &str) -> Parsed<(Name, Option<Value>)> {
 #[derive(Clone, Debug, PartialEq)]
 pub(super) enum SearchTermArg {
     Equals(Name, Value),
+    Bound(Name, Filter),
     Words(String),
 }
 
 pub(super) fn term(text: &str) -> Parsed<SearchTermArg> {
-    Ok(match text.split_once('=') {
-        Some((name, wanted)) => SearchTermArg::Equals(name.into(), present(wanted)?),
-        None => SearchTermArg::Words(text.into()),
-    })
+    let Some((name, rest)) = text.find(['=', '<', '>']).map(|at| text.split_at(at)) else {
+        return Ok(SearchTermArg::Words(text.into()));
+    };
+    let bound = |sign_bytes: usize| present(rest[sign_bytes..].trim());
+    let filter = match rest.as_bytes() {
+        [b'<', b'=', ..] => Filter::AtMost(bound(2)?),
+        [b'>', b'=', ..] => Filter::AtLeast(bound(2)?),
+        [b'<', ..] => Filter::LessThan(bound(1)?),
+        [b'>', ..] => Filter::GreaterThan(bound(1)?),
+        _ => return Ok(SearchTermArg::Equals(name.into(), present(&rest[1..])?)),
+    };
+    Ok(SearchTermArg::Bound(name.trim().into(), filter))
 }
 
 /// `CLIENT:SEQUENCE`.

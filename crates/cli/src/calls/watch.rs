@@ -81,6 +81,6 @@ fn print(cli: &CliClient<'_>, reply: Reply) -> ControlFlow<()> {
         let events = json::events(&step, &cli.cluster);
         events.iter().try_for_each(|event| output::line(serde_json::json!(event.data)))
     } else {
-        output::line(show::response(&step, &cli.cluster))
+        output::line(show::watch_step(&step, &cli.cluster))
     }
 }

@@ -11,6 +11,7 @@ impl Attributes {
             indexed: names(&["status", "destination", "carrier"]),
             text: names(&["description"]),
             transactional: names(&["slot", "truck", "holder"]),
+            ordered: names(&[]),
         }
     }
 }

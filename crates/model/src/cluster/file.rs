@@ -4,6 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::fmt;
 use std::num::NonZeroU32;
 
+use serde::ser::SerializeStruct;
 use serde::{Deserialize, Serialize};
 
 use super::{Peer, StoreKind};
@@ -61,7 +62,7 @@ impl Shards {
 }
 
 /// The attributes that get special treatment. Any other may be written freely.
-#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Eq, Deserialize)]
 #[serde(default, deny_unknown_fields)]
 pub struct Attributes {
     /// Searchable by exact value.
@@ -70,6 +71,21 @@ pub struct Attributes {
     pub text: BTreeSet<Name>,
     /// Written only by transactions, so reading them needs no screen.
     pub transactional: BTreeSet<Name>,
+    /// Searchable by range, and sortable.
+    pub ordered: BTreeSet<Name>,
+}
+
+/// Text leaves out an empty `ordered`, which clients that predate it would refuse. Binary encodings
+/// can leave out nothing.
+impl Serialize for Attributes {
+    fn serialize<S: serde::Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
+        let is_short = serializer.is_human_readable() && self.ordered.is_empty();
+        let lists = self.lists();
+        let lists = &lists[..lists.len() - usize::from(is_short)];
+        let mut fields = serializer.serialize_struct("Attributes", lists.len())?;
+        lists.iter().try_for_each(|(name, list)| fields.serialize_field(name, list))?;
+        fields.end()
+    }
 }
 
 /// A way in which an attribute can be searchable.
@@ -77,16 +93,18 @@ pub struct Attributes {
 pub enum IndexKind {
     Exact,
     Text,
+    Ordered,
 }
 
 impl IndexKind {
-    pub const ALL: [Self; 2] = [Self::Exact, Self::Text];
+    pub const ALL: [Self; 3] = [Self::Exact, Self::Text, Self::Ordered];
 
     /// As `index add --kind` spells it.
     pub fn name(self) -> &'static str {
         match self {
             Self::Exact => "exact",
             Self::Text => "text",
+            Self::Ordered => "ordered",
         }
     }
 
@@ -101,11 +119,23 @@ impl IndexKind {
 }
 
 impl Attributes {
+    /// Each list, with its name in the cluster file.
+    pub fn lists(&self) -> [(&'static str, &BTreeSet<Name>); 4] {
+        let Self { indexed, text, transactional, ordered } = self;
+        [
+            ("indexed", indexed),
+            ("text", text),
+            ("transactional", transactional),
+            ("ordered", ordered),
+        ]
+    }
+
     /// Those that have an index of this kind.
     pub fn with(&self, kind: IndexKind) -> &BTreeSet<Name> {
         match kind {
             IndexKind::Exact => &self.indexed,
             IndexKind::Text => &self.text,
+            IndexKind::Ordered => &self.ordered,
         }
     }
 
@@ -113,6 +143,7 @@ impl Attributes {
         match kind {
             IndexKind::Exact => &mut self.indexed,
             IndexKind::Text => &mut self.text,
+            IndexKind::Ordered => &mut self.ordered,
         }
     }
 
@@ -123,6 +154,10 @@ impl Attributes {
 
     pub fn is_indexed(&self, attribute: &str) -> bool {
         self.indexed.contains(attribute)
+    }
+
+    pub fn is_ordered(&self, attribute: &str) -> bool {
+        self.ordered.contains(attribute)
     }
 
     pub fn is_text(&self, attribute: &str) -> bool {

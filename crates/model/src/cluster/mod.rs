@@ -167,6 +167,10 @@ impl Cluster {
             edition: _,
             nodes: _,
         } = &self.config.file;
+        let Attributes { indexed, text, transactional, ordered } = attributes;
+        // Folders hold this hash, so a cluster with no ordered attribute keeps the one that it had.
+        let ordered = codec::Trailing(Some(ordered).filter(|it| !it.is_empty()));
+        let attributes = (indexed, text, transactional, ordered);
         codec::fingerprint(&(id, regions, replicas, stripes, shards, attributes))
     }
 

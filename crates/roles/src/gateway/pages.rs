@@ -6,7 +6,7 @@
 
 use meridian_model::api::{At, Call, Error, PageToken};
 use meridian_model::codec::{DecodeError, Trailing};
-use meridian_model::query::{Search, VerifyId};
+use meridian_model::query::{Hit, Search, VerifyId};
 use meridian_model::{ClusterId, Format, Key, LogId, LogPoint, Position, Shard, codec, limits};
 use serde::{Deserialize, Serialize};
 
@@ -31,6 +31,21 @@ pub(crate) enum ResumePoint {
     /// Not a page, but a `verify` that is under way; with the positions that changes and tombstones
     /// count from.
     Verify(VerifyId, Position, Trailing<Position>),
+    /// A sorted search's hit, with the first shard of the index that found it.
+    Sorted(Shard, Hit),
+}
+
+impl ResumePoint {
+    fn is_oversized(&self) -> bool {
+        match self {
+            Self::Hit(_, key) => key.len() > limits::KEY_BYTES,
+            Self::Sorted(_, Hit { key, value }) => {
+                key.len() > limits::KEY_BYTES
+                    || value.as_ref().is_some_and(|it| it.0.len() > limits::VALUE_BYTES + 1)
+            }
+            Self::Change(_) | Self::Verify(..) => false,
+        }
+    }
 }
 
 impl PageCursor {
@@ -45,17 +60,10 @@ impl PageCursor {
             page => page.ok(),
         };
         let is_ours = |it: &Self| {
-            (it.cluster, it.question) == (cluster, query_hash(call))
-                && !matches!(&it.after, ResumePoint::Hit(_, key) if key.len() > limits::KEY_BYTES)
+            (it.cluster, it.question) == (cluster, query_hash(call)) && !it.after.is_oversized()
         };
-        let why = "the page token is malformed, or is for another query";
-        let page = page.filter(is_ours).ok_or_else(|| Error::invalid(why))?;
-        if !page.meets(snapshot_of(call)) {
-            return Err(Error::invalid(format!(
-                "the page token is for position {}, and the request asks for another snapshot",
-                page.at
-            )));
-        }
+        let page = page.filter(is_ours).ok_or_else(PageToken::misfit)?;
+        snapshot_of(call).require_page_at(page.at, page.was_latest)?;
         Ok(Some(page))
     }
 
@@ -76,16 +84,6 @@ impl PageCursor {
     pub(crate) fn token(self) -> PageToken {
         PageToken(codec::to_text(Format::PageToken, &self))
     }
-
-    fn meets(&self, wanted: At) -> bool {
-        match wanted {
-            // A time is checked once it has been turned into a position.
-            At::Recent | At::Time(_) => true,
-            At::Exactly(position) => self.at == position,
-            At::AtLeast(position) => self.at >= position,
-            At::Latest => self.was_latest,
-        }
-    }
 }
 
 fn token_of(call: &Call) -> Option<&PageToken> {
@@ -103,13 +101,16 @@ fn snapshot_of(call: &Call) -> At {
     }
 }
 
-/// Hashes a query, leaving out the page size and the order of a search's conditions.
+/// Hashes a query, leaving out the page size, the order of a search's conditions, and what it asks
+/// for besides its hits.
 fn query_hash(call: &Call) -> u64 {
     match call {
-        Call::Search { search: Search { equals, text, key_scope }, .. } => {
-            let mut equals: Vec<u64> = equals.iter().map(codec::fingerprint).collect();
-            equals.sort_unstable();
-            codec::fingerprint(&("search", equals, text, key_scope))
+        Call::Search { search: Search { equals, text, key_scope, filters, sort, .. }, .. } => {
+            let mut parts: Vec<u64> = equals.iter().map(codec::fingerprint).collect();
+            parts.extend(filters.iter().map(|filter| codec::fingerprint(&("filter", filter))));
+            parts.extend(sort.iter().map(|sort| codec::fingerprint(&("sort", sort))));
+            parts.sort_unstable();
+            codec::fingerprint(&("search", parts, text, key_scope))
         }
         Call::History { entity, .. } => codec::fingerprint(&("history", entity)),
         _ => codec::fingerprint("verify"),

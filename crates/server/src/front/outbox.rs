@@ -170,8 +170,9 @@ pub(crate) fn weight(reply: &Reply) -> usize {
         Reply::Read { entities, .. }
         | Reply::PendingRead { entities, .. }
         | Reply::Scan { entities, .. } => entities.iter().map(entity).sum(),
-        Reply::Search { entities, .. } => {
-            entities.iter().map(|key| size_of_val(key) + key.len()).sum()
+        Reply::Search { entities, values, .. } => {
+            let keys = entities.iter().map(|key| size_of_val(key) + key.len());
+            keys.chain(values.iter().flatten().map(entity)).sum()
         }
         Reply::History { changes, .. } => changes.iter().map(|it| it.write.weight()).sum(),
         Reply::Events { entries, .. } => {
@@ -204,7 +205,13 @@ mod tests {
     fn clients_that_do_not_read_share_one_budget() {
         let budget = MemoryBudget::new(10 << 20);
         let entities = vec![Key::from("k".repeat(1 << 20))];
-        let reply = Reply::Search { position: Position(1), entities, next_page: None };
+        let reply = Reply::Search {
+            position: Position(1),
+            entities,
+            next_page: None,
+            values: None,
+            count: None,
+        };
         let answer = Ok(CallResponse {
             reply,
             bookmark: Bookmark::at(ClusterId(1), Position(1)),

@@ -408,7 +408,7 @@ async fn a_query_that_outwaits_its_token_is_not_answered() {
     let Some(GatewayJob::Call(_, caller)) = gateway.held.recv().await else { panic!("a call") };
     gateway.revoke("a");
     let (position, entities) = (Position(2), vec!["later".into()]);
-    let reply = Reply::Search { position, entities, next_page: None };
+    let reply = Reply::Search { position, entities, next_page: None, values: None, count: None };
     caller.send(Ok(CallResponse {
         reply,
         bookmark: Bookmark::at(ClusterId(1), position),

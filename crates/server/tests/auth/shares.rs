@@ -10,7 +10,7 @@ fn write_of(bytes: usize) -> String {
 
 fn hits_of(bytes: usize) -> Reply {
     let entities = vec!["k".repeat(bytes).into()];
-    Reply::Search { position: Position(1), entities, next_page: None }
+    Reply::Search { position: Position(1), entities, next_page: None, values: None, count: None }
 }
 
 impl Secured {

@@ -34,6 +34,11 @@ impl IndexColumns {
         self.names.iter().position(|known| known == name).map(|column| column as ColumnId)
     }
 
+    /// The column of this name, or none.
+    pub(super) fn only(&self, name: &str) -> &[ColumnId] {
+        self.named(name).map_or(&[], |column| &self.all[column as usize..=column as usize])
+    }
+
     /// Visits the terms of `value`, encoding each in `scratch`. They may repeat.
     pub(super) fn terms(
         &self,
@@ -64,11 +69,10 @@ impl IndexColumns {
 
     /// The terms that a hit must have, each with the columns that could supply it.
     pub(super) fn wanted(&self, search: &Search) -> Vec<(Term, &[ColumnId])> {
-        let exact = search.equals.iter().map(|(name, value)| {
-            let column = self.named(name).map(|column| column as usize);
-            let columns = column.map_or(&[][..], |column| &self.all[column..=column]);
-            (Term::exact(name, value.as_ref()), columns)
-        });
+        let exact = search
+            .equals
+            .iter()
+            .map(|(name, value)| (Term::exact(name, value.as_ref()), self.only(name)));
         exact
             .chain(Term::wanted(&search.text).into_iter().map(|word| (word, &self.text[..])))
             .collect()

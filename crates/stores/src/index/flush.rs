@@ -20,6 +20,7 @@ use super::overflow::OverflowDelta;
 use super::page::{self, PostingList};
 use super::recent::{RecentChanges, ZoneDelta};
 use super::rows::{RowLayout, RowTable, Zone, peek_number};
+use super::spans::Span;
 use crate::{Result, read, write};
 
 /// The effort, in bytes, charged for visiting a page, dropping a change and pruning a term.
@@ -135,7 +136,7 @@ impl PostingFlush {
         while effort > 0 && self.terms > 0 {
             let most = effort.min(LOCKED_EFFORT);
             effort = effort.saturating_sub(if self.open.is_some() {
-                self.rewrite_page(layout)?
+                self.rewrite_page(shared, layout)?
             } else if !self.zones.is_empty() {
                 self.gather(engine, &read(shared), most)?
             } else if read(shared).recent.flushed >= self.through {
@@ -183,7 +184,7 @@ impl PostingFlush {
     }
 
     /// Returns the effort that it took.
-    fn rewrite_page(&mut self, layout: RowLayout) -> Result<usize> {
+    fn rewrite_page(&mut self, shared: &RwLock<IndexShared>, layout: RowLayout) -> Result<usize> {
         let (zone, pages) = (self.zones.start, self.open.as_mut().expect("a zone is open"));
         // Every change supersedes something, so with nothing superseded the zone is up to date.
         let page =
@@ -197,6 +198,11 @@ impl PostingFlush {
         }
         let (key, new) = (RowTable::Pages.key(zone, hash), page::write(layout, &lists));
         let effort = PAGE_EFFORT + effort + new.len();
+        // Until the flush ends, queries take from a page only the values that both versions have.
+        let span = Span::of(lists.iter().map(|list| &list.term[..]));
+        if !span.is_empty() {
+            read(shared).spans.note_rewritten((zone, hash), span);
+        }
         if old.as_deref() != Some(&new) {
             self.rewritten.push((key, (!lists.is_empty()).then_some(new)));
         }

@@ -122,7 +122,7 @@ impl<'a> IndexBuilder<'a> {
             for (term, mut offsets) in lists.drain(..) {
                 offsets.dedup();
                 let list = PostingList { term: term.as_bytes().to_vec(), column, offsets };
-                pages.entry(self.layout.hash(&list.term)).or_default().push(list);
+                list.add_to(self.layout, &mut pages);
             }
         }
         self.lists_bytes = 0;

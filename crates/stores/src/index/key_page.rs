@@ -8,9 +8,12 @@ use meridian_model::Key;
 use meridian_storage::engine::Engine;
 
 use super::rows::{DocId, RowTable, damaged};
-use crate::Result;
+use crate::{AnswerResult, LOOKUP_WORK, QueryMeter, Result};
 
 pub(super) const KEYS_PER_PAGE: u64 = 64;
+
+/// The work of taking a key from a page that has been read.
+const KEY_WORK: usize = 32;
 
 const ENDS_BYTES: usize = 2 * (1 + KEYS_PER_PAGE as usize);
 
@@ -69,9 +72,13 @@ impl<'a> KeyReader<'a> {
         Self { engine, held: None, page: Vec::new() }
     }
 
-    /// Whether `get` would need no read.
-    pub(super) fn has(&self, entity: DocId) -> bool {
-        self.held == Some(slot_of(entity).0)
+    pub(super) fn get_metered(&mut self, entity: DocId, meter: &QueryMeter) -> AnswerResult<Key> {
+        meter.spend(if self.held == Some(slot_of(entity).0) {
+            KEY_WORK
+        } else {
+            LOOKUP_WORK / 2
+        })?;
+        Ok(self.get(entity)?)
     }
 
     pub(super) fn get(&mut self, entity: DocId) -> Result<Key> {

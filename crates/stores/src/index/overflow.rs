@@ -3,7 +3,7 @@
 //! They are written blindly, so they cost the same however large the index is. There are two tables:
 //!
 //! ```text
-//! change     by zone, entity and column; its version is its position       (empty)
+//! change     by zone, entity and column; its version is its position       its sort key, if it has one
 //! postings   by zone and hash, like a page; its version is its step's start  (term  (offset  column  step)*)*
 //! ```
 //!
@@ -24,7 +24,8 @@ use super::change_log::LoggedChange;
 use super::columns::IndexColumns;
 use super::page::{Bitmap, PostingList, Superseded};
 use super::recent::AsOf;
-use super::rows::{ColumnId, RowLayout, RowTable, Zone, ZoneOffset, number_in};
+use super::rows::{ColumnId, DocId, RowLayout, RowTable, Zone, ZoneOffset, number_in};
+use crate::terms::OrderedTerm;
 use crate::{AnswerResult, ITEM_WORK, LOOKUP_WORK, QueryMeter, Result, Term};
 
 /// The effort, in bytes, charged to a flush for reading one row.
@@ -39,6 +40,10 @@ fn change_key(zone: Zone, (offset, column): Cell) -> [u8; 13] {
     RowTable::OverflowChanges.key(zone, u64::from(offset) << 32 | u64::from(column))
 }
 
+fn cell_in(change_key: &[u8]) -> Result<Cell> {
+    number_in(change_key).map(|number| ((number >> 32) as ZoneOffset, number as ColumnId))
+}
+
 /// Writes one step's changes, which must have whole positions. Returns the number of rows.
 pub(super) fn write(
     engine: &dyn Engine,
@@ -50,16 +55,18 @@ pub(super) fn write(
     let mut postings = Vec::<((Zone, u64), Range<usize>, &LoggedChange<'_>)>::new();
     for record in records {
         let (zone, offset) = layout.split(record.entity);
-        engine.put_version(&change_key(zone, (offset, record.column)), record.position, &[]);
         let mut own = Vec::new();
         columns.terms(record.column, record.value, &mut scratch, |term| {
             own.push((
-                layout.hash(term.as_bytes()),
+                layout.page(term.as_bytes(), record.column, offset),
                 text.len()..text.len() + term.as_bytes().len(),
             ));
             text.extend_from_slice(term.as_bytes());
         });
         let term = |(hash, range): &(u64, Range<usize>)| (*hash, &text[range.clone()]);
+        let ordered = own.iter().find_map(|it| OrderedTerm::parse(term(it).1));
+        let sort_key = ordered.map_or(&[][..], |(_, key)| key);
+        engine.put_version(&change_key(zone, (offset, record.column)), record.position, sort_key);
         own.sort_unstable_by(|a, b| term(a).cmp(&term(b)));
         own.dedup_by(|a, b| term(a) == term(b));
         postings.extend(own.into_iter().map(|(hash, range)| ((zone, hash), range, record)));
@@ -152,6 +159,25 @@ impl Overflow<'_> {
         Ok(meter.spend(work)?)
     }
 
+    /// Visits a column's changes in one zone, including stale ones, each with its sort key.
+    pub(super) fn changes(
+        self,
+        zone: Zone,
+        column: ColumnId,
+        meter: &QueryMeter,
+        mut visit: impl FnMut(DocId, Position, &[u8]) -> AnswerResult<()>,
+    ) -> AnswerResult<()> {
+        for row in RowTable::OverflowChanges.group(self.engine, zone) {
+            let row = row?;
+            meter.spend(ITEM_WORK + row.value.len())?;
+            let (offset, its) = cell_in(&row.key)?;
+            if its == column && self.flushed < row.version && row.version <= self.at {
+                visit(self.layout.join(zone, offset), row.version, &row.value)?;
+            }
+        }
+        Ok(())
+    }
+
     pub(super) fn delta(self, zone: Zone) -> OverflowDelta {
         let Self { engine, flushed, at, .. } = self;
         OverflowDelta {
@@ -193,8 +219,7 @@ impl OverflowDelta {
         while *effort > 0 {
             let Some(row) = self.changes.next().transpose()? else { return Ok(true) };
             *effort = effort.saturating_sub(ROW_EFFORT);
-            let number = number_in(&row.key)?;
-            let cell @ (offset, column) = ((number >> 32) as ZoneOffset, number as ColumnId);
+            let cell @ (offset, column) = cell_in(&row.key)?;
             if row.version <= self.flushed || row.version > self.at {
                 continue;
             } else if let Some(last) = self.previous.filter(|(its, _)| *its == cell) {

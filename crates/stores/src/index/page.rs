@@ -1,5 +1,6 @@
 //! Flushed postings. A page holds one zone's posting lists for every term with one hash: nearly
-//! always one term, with a list for each column that it occurs in.
+//! always one term, with a list for each column that it occurs in. Ordered values are instead
+//! grouped by entity, a block to a page, like Lucene's doc values.
 //!
 //! A search reads a page in place, without decoding its lists.
 
@@ -10,6 +11,7 @@ use serde::{Deserialize, Serialize};
 
 use super::rows::{ColumnId, RowLayout, ZoneOffset};
 use crate::Result;
+use crate::terms::OrderedTerm;
 use meridian_model::codec::RawBytes;
 
 /// The entities of one zone that have one term in one column.
@@ -22,6 +24,23 @@ pub(super) struct PostingList {
 }
 
 impl PostingList {
+    /// Adds it to the pages that its postings belong on.
+    pub(super) fn add_to(self, layout: RowLayout, pages: &mut BTreeMap<u64, Vec<Self>>) {
+        let Self { term, column, offsets } = &self;
+        if OrderedTerm::parse(term).is_none() {
+            // Such a term nearly always has a page to itself.
+            return pages
+                .entry(layout.hash(term))
+                .or_insert_with(|| Vec::with_capacity(1))
+                .push(self);
+        }
+        let page = |offset: &ZoneOffset| layout.page(term, *column, *offset);
+        for same in offsets.chunk_by(|a, b| page(a) == page(b)) {
+            let list = Self { term: term.clone(), column: *column, offsets: same.to_vec() };
+            pages.entry(page(&same[0])).or_default().push(list);
+        }
+    }
+
     /// One for each column of a term's sorted postings.
     pub(super) fn by_column(
         term: &[u8],

@@ -4,9 +4,10 @@
 //! those of one entity and column are chained together. So a position is just a count of changes,
 //! and a change is *current* there if it is among them and its successor is not.
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::{BTreeMap, VecDeque, vec_deque};
 
 use meridian_model::{Position, UnorderedMap};
+use smallvec::SmallVec;
 
 use super::change_log::LoggedChange;
 use super::columns::IndexColumns;
@@ -14,6 +15,7 @@ use super::lexicon::{ChangeNumber, Lexicon, Posting, Postings};
 use super::page::{Bitmap, PostingList, Superseded};
 use super::rows::{ColumnId, DocId, RowLayout, ShortDocId, Zone};
 use crate::Term;
+use crate::terms::OrderedTerm;
 
 /// Changes are stored in chunks of this many, so that growth never copies them.
 const CHUNK: usize = 4_096;
@@ -25,6 +27,22 @@ const LIST_EFFORT: usize = 256;
 
 /// What a change takes in `latest`, on average.
 const LATEST_BYTES: usize = 8;
+
+/// An ordered value's memory beyond its bytes, most of which it takes while it is being flushed.
+const VALUE_BYTES: usize = 128;
+
+/// The value that a change gave to an ordered column. Few are alike, so they skip the lexicon.
+pub(super) struct RecentValue {
+    pub(super) posting: Posting,
+    /// Never [cut](OrderedTerm::Cut).
+    term: SmallVec<[u8; 16]>,
+}
+
+impl RecentValue {
+    pub(super) fn sort_key(&self) -> &[u8] {
+        OrderedTerm::parse(&self.term).expect("it is an ordered term").1
+    }
+}
 
 struct ColumnChange {
     position: Position,
@@ -46,6 +64,9 @@ pub(super) struct RecentChanges {
     /// By column: the end of each entity's chain.
     latest: Vec<UnorderedMap<ShortDocId, ChangeNumber>>,
     lexicon: Lexicon,
+    /// In the order of their changes.
+    values: VecDeque<RecentValue>,
+    values_bytes: usize,
     /// The pages include every change through here, so any of those that are still held are ignored.
     pub(super) flushed: Position,
 }
@@ -57,7 +78,9 @@ impl RecentChanges {
 
     /// Roughly the memory it takes.
     pub(super) fn bytes(&self) -> usize {
-        self.len * (size_of::<ColumnChange>() + LATEST_BYTES) + self.lexicon.bytes()
+        self.len * (size_of::<ColumnChange>() + LATEST_BYTES)
+            + self.lexicon.bytes()
+            + self.values_bytes
     }
 
     /// Adds changes, in log order. Their doc ids must be [short](ShortDocId).
@@ -87,8 +110,15 @@ impl RecentChanges {
 
         let mut scratch = Term::default();
         for (&LoggedChange { entity, column, value, .. }, change) in records.iter().zip(numbers) {
-            let entity = entity as ShortDocId;
-            let add = |term: &Term| self.lexicon.add(term, Posting { entity, change });
+            let posting = Posting { entity: entity as ShortDocId, change };
+            let add = |term: &Term| match OrderedTerm::parse(term.as_bytes()) {
+                None => self.lexicon.add(term, posting),
+                Some((OrderedTerm::Cut, _)) => {}
+                Some(_) => {
+                    self.values_bytes += VALUE_BYTES + term.as_bytes().len();
+                    self.values.push_back(RecentValue { posting, term: term.as_bytes().into() });
+                }
+            };
             columns.terms(column, value, &mut scratch, add);
         }
         self.lexicon.insert_pending();
@@ -105,6 +135,15 @@ impl RecentChanges {
     pub(super) fn as_of(&self, position: Position) -> AsOf<'_> {
         let len = self.count_through(position);
         AsOf { recent: self, from: self.count_through(self.flushed).min(len), len }
+    }
+
+    /// Whether the entity's column has an unflushed change at or before `at`.
+    pub(super) fn has_change(&self, entity: DocId, column: ColumnId, at: Position) -> bool {
+        let latest = AsOf { recent: self, from: 0, len: self.len }.last_change(entity, column);
+        latest.is_some_and(|latest| match latest <= at {
+            true => latest > self.flushed,
+            false => self.as_of(at).last(entity, column).is_some(),
+        })
     }
 
     fn count_through(&self, position: Position) -> usize {
@@ -129,6 +168,10 @@ impl RecentChanges {
             self.chunks.pop_front();
             self.skipped -= CHUNK;
             self.origin = self.origin.wrapping_add(CHUNK as u32);
+        }
+        let first = self.first();
+        while let Some(value) = self.values.pop_front_if(|it| rank(it.posting.change, first) < 0) {
+            self.values_bytes -= VALUE_BYTES + value.term.len();
         }
     }
 
@@ -171,15 +214,16 @@ pub(super) struct ZoneDelta {
     pub(super) superseded: Superseded,
     /// By page.
     pub(super) added: BTreeMap<u64, Vec<PostingList>>,
-    /// How many terms, and how many changes, are still to be processed. Both count down.
+    /// How many terms, values and changes are still to be processed. All count down.
     terms: usize,
+    values: usize,
     changes: usize,
 }
 
 impl Default for ZoneDelta {
     fn default() -> Self {
         let (superseded, added) = Default::default();
-        Self { superseded, added, terms: usize::MAX, changes: usize::MAX }
+        Self { superseded, added, terms: usize::MAX, values: usize::MAX, changes: usize::MAX }
     }
 }
 
@@ -196,9 +240,44 @@ impl<'a> AsOf<'a> {
 
     /// The postings within the snapshot, including stale ones.
     pub(super) fn visible(self, postings: &Postings) -> impl Iterator<Item = Posting> {
-        let first = self.recent.first();
-        let edge = |nth: usize| postings.partition_point(|p| rank(p.change, first) < nth as isize);
-        postings.range(edge(self.from)..edge(self.len)).copied()
+        self.visible_after(postings, |it| it.change, None).copied()
+    }
+
+    /// The same for any list in the order of its changes, from where an earlier step stopped.
+    pub(super) fn visible_after<T>(
+        self,
+        list: &VecDeque<T>,
+        change: impl Fn(&T) -> ChangeNumber,
+        after: Option<ChangeNumber>,
+    ) -> vec_deque::Iter<'_, T> {
+        let (first, from, len) = (self.recent.first(), self.from as isize, self.len as isize);
+        let edge = |nth: isize| list.partition_point(|it| rank(change(it), first) < nth);
+        let start = after.map_or(from, |after| (rank(after, first) + 1).clamp(from, len));
+        list.range(edge(start)..edge(len))
+    }
+
+    /// The values of every ordered column, including stale ones.
+    pub(super) fn values_after(
+        self,
+        after: Option<ChangeNumber>,
+    ) -> vec_deque::Iter<'a, RecentValue> {
+        self.visible_after(&self.recent.values, |it| it.posting.change, after)
+    }
+
+    /// Visits the column's entities in up to `count` of the first `left` changes. Returns how many
+    /// are left. Like [`Self::gather`] it goes backwards, so that dropping makes it miss none.
+    pub(super) fn visit_changed(
+        self,
+        column: ColumnId,
+        left: usize,
+        count: usize,
+        mut visit: impl FnMut(DocId),
+    ) -> usize {
+        let end = left.min(self.len);
+        let start = end.saturating_sub(count).max(self.from);
+        let changes = (start..end).map(|nth| self.recent.change(nth));
+        changes.filter(|it| it.column == column).for_each(|it| visit(it.entity.into()));
+        if start == self.from { 0 } else { start }
     }
 
     /// The column of a posting that is `visible`, unless a later change has superseded it.
@@ -241,7 +320,8 @@ impl<'a> AsOf<'a> {
         zone: Zone,
         effort: &mut usize,
     ) -> bool {
-        let ZoneDelta { superseded, added, terms, changes } = delta;
+        let ZoneDelta { superseded, added, terms, values, changes } = delta;
+        *values = self.recent.values.len().min(*values);
         (*terms, *changes) = (self.recent.lexicon.len().min(*terms), self.len.min(*changes));
         let offset_of = |entity: ShortDocId| {
             Some(layout.split(entity.into())).filter(|at| at.0 == zone).map(|at| at.1)
@@ -257,11 +337,25 @@ impl<'a> AsOf<'a> {
             });
             found.sort_unstable();
             for list in PostingList::by_column(term, &found) {
-                // A term nearly always has a page to itself.
-                added.entry(layout.hash(term)).or_insert_with(|| Vec::with_capacity(1)).push(list);
+                list.add_to(layout, added);
                 *effort = effort.saturating_sub(LIST_EFFORT);
             }
             *effort = effort.saturating_sub(postings.len() + (found.len() + 1) * COPY_EFFORT);
+        }
+        let visible = self.from as isize..self.len as isize;
+        while *values > 0 && *effort > 0 {
+            let (RecentValue { posting, term }, mut cost) = (&self.recent.values[*values - 1], 1);
+            if let Some(offset) = offset_of(posting.entity)
+                && visible.contains(&rank(posting.change, self.recent.first()))
+                && let Some(column) = self.current(*posting)
+            {
+                for term in OrderedTerm::cut(term).into_iter().chain([term.to_vec()]) {
+                    let page = added.entry(layout.page(&term, column, offset)).or_default();
+                    page.push(PostingList { term, column, offsets: vec![offset] });
+                }
+                cost = LIST_EFFORT + term.len();
+            }
+            (*values, *effort) = (*values - 1, effort.saturating_sub(cost));
         }
         while *changes > self.from && *effort > 0 {
             let (change, mut cost) = (self.recent.change(*changes - 1), 1);
@@ -272,7 +366,7 @@ impl<'a> AsOf<'a> {
             }
             (*changes, *effort) = (*changes - 1, effort.saturating_sub(cost));
         }
-        *terms == 0 && *changes <= self.from
+        *terms == 0 && *values == 0 && *changes <= self.from
     }
 }
 

@@ -6,6 +6,7 @@ use meridian_storage::engine::{Engine, Rows, prefix_end};
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_64;
 
+use crate::terms::OrderedTerm;
 use crate::{Result, StoreError};
 
 /// An entity's dense number in this shard, which is its `Ordinal` in search results.
@@ -48,6 +49,33 @@ impl RowLayout {
         DocId::from(zone) << self.zone_bits | DocId::from(offset)
     }
 
+    /// How many entities with consecutive doc ids keep their ordered values on one page.
+    pub(super) fn block_size(self) -> ZoneOffset {
+        1 << (self.zone_bits - 3).min(8)
+    }
+
+    /// The page that a posting belongs on.
+    #[inline]
+    pub(super) fn page(self, term: &[u8], column: ColumnId, offset: ZoneOffset) -> u64 {
+        match OrderedTerm::parse(term) {
+            Some((kind, _)) => self.ordered_page(kind, column, offset),
+            None => self.hash(term),
+        }
+    }
+
+    pub(super) fn ordered_page(
+        self,
+        kind: OrderedTerm,
+        column: ColumnId,
+        offset: ZoneOffset,
+    ) -> u64 {
+        let is_long = kind == OrderedTerm::Long;
+        let number = if is_long { offset } else { offset / self.block_size() };
+        self.hash(
+            [u32::MAX - u32::from(is_long), column, number].map(u32::to_le_bytes).as_flattened(),
+        )
+    }
+
     /// Keys and terms may collide, so a match must always be confirmed.
     pub(super) fn hash(self, bytes: &[u8]) -> u64 {
         xxh3_64(bytes) & self.hash_mask
@@ -62,7 +90,7 @@ pub(super) enum RowTable {
     Buckets,
     /// All in one group, by key page.
     KeyPages,
-    /// By zone, and then by the hash of the terms on the page.
+    /// By zone, and then by [`RowLayout::page`].
     Pages,
     /// By zone, and then by entity and column. See [`super::overflow`].
     OverflowChanges,

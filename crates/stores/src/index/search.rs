@@ -9,7 +9,7 @@
 use std::cell::OnceCell;
 use std::collections::BTreeMap;
 
-use meridian_model::query::{Ordinal, QueryAnswer, QueryBudget, QueryError};
+use meridian_model::query::{Hit, Ordinal, QueryAnswer, QueryBudget, QueryError};
 use meridian_model::{Key, KeyScope, Position, limits};
 use meridian_protocol::planted::Bug;
 use meridian_storage::engine::Engine;
@@ -36,7 +36,7 @@ const ZONE_STEPS: usize = 32;
 const YIELD_WORK: u64 = QueryBudget::Medium.work() / 4;
 
 /// A hit's size in a page, beyond its key.
-const HIT_OVERHEAD: usize = 32;
+pub(super) const HIT_OVERHEAD: usize = 32;
 
 /// Builds one page of hits.
 pub(super) struct HitPage<'a> {
@@ -55,7 +55,12 @@ impl<'a> HitPage<'a> {
     }
 
     /// Returns false if the hit belongs to the next page.
-    fn offer(&mut self, entity: DocId, key: Key, meter: &QueryMeter) -> Result<bool, QueryError> {
+    pub(super) fn offer(
+        &mut self,
+        entity: DocId,
+        key: Key,
+        meter: &QueryMeter,
+    ) -> Result<bool, QueryError> {
         if !self.key_scope.admits(&key) && !Bug::SearchOutsideScope.is_planted() {
             return Ok(true);
         } else if self.found.len() == self.limit || self.bytes >= limits::PAGE_BYTES {
@@ -65,6 +70,10 @@ impl<'a> HitPage<'a> {
         meter.hold(self.bytes)?;
         self.found.push((Ordinal(entity), key));
         Ok(true)
+    }
+
+    pub(super) fn into_hits(self) -> Vec<Hit> {
+        self.found.into_iter().map(|(_, key)| Hit { key, value: None }).collect()
     }
 
     fn answer(&mut self, more: bool) -> QueryAnswer {
@@ -117,11 +126,10 @@ impl Searcher<'_> {
             for offset in self.eliminate(zone, proposed, &mut clauses[1..], &mut marks)? {
                 let entity = self.layout.join(zone, offset);
                 self.meter.spend(ITEM_WORK * clauses.len())?;
-                if self.is_hit(&clauses, entity)? {
-                    self.meter.spend(if keys.has(entity) { 0 } else { LOOKUP_WORK / 2 })?;
-                    if !hits.offer(entity, keys.get(entity)?, self.meter)? {
-                        return Ok(Some(hits.answer(true)));
-                    }
+                if self.is_hit(&clauses, entity)?
+                    && !hits.offer(entity, keys.get_metered(entity, self.meter)?, self.meter)?
+                {
+                    return Ok(Some(hits.answer(true)));
                 }
             }
             hits.next = match rest {

@@ -395,8 +395,10 @@ impl StoreReplica {
                 asked.iter().for_each(|request| self.subscribers.record(&request.query));
                 // A gateway's word of where its readers are has no timeout.
                 let is_page = |it: &QueryRequest| {
-                    matches!(it.query, Query::Search { .. } | Query::Events { .. })
-                        && !it.timeout.is_zero()
+                    matches!(
+                        it.query,
+                        Query::Search { .. } | Query::Select { .. } | Query::Events { .. }
+                    ) && !it.timeout.is_zero()
                 };
                 self.last_read = self.last_read.max(asked.iter().any(is_page).then_some(now));
                 self.queries.admit(now, from, asked, self.applied.position);

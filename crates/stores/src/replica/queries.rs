@@ -76,6 +76,7 @@ fn job_class_of(QueuedQuery { query, budget, .. }: &QueuedQuery) -> JobClass {
         }
         Query::Scan { .. }
         | Query::Search { .. }
+        | Query::Select { .. }
         | Query::History { .. }
         | Query::PositionAt(_) => JobClass::Query,
     }

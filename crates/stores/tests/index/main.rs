@@ -5,6 +5,7 @@ mod common;
 mod flushing;
 mod overtaken;
 mod reference;
+mod selects;
 mod world;
 
 use std::sync::Arc;
@@ -13,14 +14,14 @@ use std::time::Duration;
 
 use meridian_model::query::{Ordinal, QueryError, Search};
 use meridian_model::{Changes, FoldNumber, Key, KeyScope, LogTime, Position, ValueRef, Write};
-use meridian_stores::{IndexTuning, Medium, MemoryDisk, Store, Tuning, open};
+use meridian_stores::{IndexTuning, Medium, MemoryDisk, Store, StoreSpec, Tuning, open};
 use rand::RngExt;
 use world::{IndexWorld, digest, page, spec};
 
 /// One copy of the shard, on a disk that fails now and then.
 struct IndexCopy {
     disk: MemoryDisk,
-    tuning: Tuning,
+    spec: StoreSpec,
     store: Arc<dyn Store>,
     /// Otherwise its applies must do all the flushing.
     compacts: bool,
@@ -28,14 +29,18 @@ struct IndexCopy {
 
 impl IndexCopy {
     fn new(tuning: Tuning) -> Self {
+        Self::of(spec(tuning))
+    }
+
+    fn of(spec: StoreSpec) -> Self {
         let disk = MemoryDisk::default();
-        let store = open(&spec(tuning), Medium::Memory(&disk)).unwrap();
-        Self { store, disk, tuning, compacts: true }
+        let store = open(&spec, Medium::Memory(&disk)).unwrap();
+        Self { store, disk, spec, compacts: true }
     }
 
     fn crash(&mut self) {
         self.disk.repair();
-        self.store = open(&spec(self.tuning), Medium::Memory(&self.disk)).unwrap();
+        self.store = open(&self.spec, Medium::Memory(&self.disk)).unwrap();
     }
 
     /// Catches up with the log, after perhaps saving or crashing.

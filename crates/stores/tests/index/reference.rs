@@ -7,7 +7,7 @@ use meridian_model::query::{Ordinal, Search};
 use meridian_model::{Attributes, Key, Name, Position, Value, ValueRef, Write};
 use meridian_stores::{Term, digest};
 
-type ReferenceCells = BTreeMap<Name, Value>;
+pub(crate) type ReferenceCells = BTreeMap<Name, Value>;
 
 #[derive(Clone)]
 pub(crate) struct ReferenceIndex {
@@ -23,7 +23,7 @@ impl ReferenceIndex {
 
     pub(crate) fn write(&mut self, position: Position, write: &Write) {
         let searchable = |(name, value): (&str, Option<ValueRef<'_>>)| {
-            value.is_some() && (self.attributes.is_indexed(name) || self.attributes.is_text(name))
+            value.is_some() && self.attributes.searchable().iter().any(|it| *it == name)
         };
         let known = self.entities.iter().position(|(key, _)| *key == write.entity);
         if known.is_none() {
@@ -46,12 +46,19 @@ impl ReferenceIndex {
     }
 
     pub(crate) fn search(&self, at: Position, search: &Search) -> Vec<(Ordinal, Key)> {
+        self.matching(at, search).map(|(ordinal, key, _)| (ordinal, key.clone())).collect()
+    }
+
+    /// The entities that have the search's values and words, whatever its filters.
+    pub(crate) fn matching(
+        &self,
+        at: Position,
+        search: &Search,
+    ) -> impl Iterator<Item = (Ordinal, &Key, &ReferenceCells)> {
         let matches = |cells: &ReferenceCells| {
             crate::common::is_hit(search, |name| cells.get(name), &self.attributes.text)
         };
-        let hits =
-            self.state(at).filter(|(_, key, cells)| search.key_scope.admits(key) && matches(cells));
-        hits.map(|(ordinal, key, _)| (ordinal, key.clone())).collect()
+        self.state(at).filter(move |(_, key, cells)| search.key_scope.admits(key) && matches(cells))
     }
 
     pub(crate) fn digest(&self, at: Position) -> u64 {

@@ -18,7 +18,8 @@ use crate::reference::ReferenceIndex;
 
 pub(crate) const FOLD: Duration = Duration::from_millis(100);
 
-const INDEXED: [&str; 3] = ["status", "size", "title"];
+pub(crate) const ORDERED: [&str; 3] = ["size", "title", "plain"];
+pub(crate) const INDEXED: [&str; 3] = ["status", "size", "title"];
 const TEXT: [&str; 3] = ["title", "notes", "label"];
 const NAMES: [&str; 6] = ["status", "size", "title", "notes", "label", "plain"];
 
@@ -34,6 +35,12 @@ pub(crate) fn spec(tuning: Tuning) -> StoreSpec {
     }
 }
 
+pub(crate) fn ordered_spec(tuning: Tuning) -> StoreSpec {
+    let mut spec = spec(tuning);
+    spec.attributes.ordered = ORDERED.map(Name::from).into();
+    spec
+}
+
 pub(crate) struct IndexWorld {
     pub(crate) rng: Pcg64Mcg,
     pub(crate) reference: ReferenceIndex,
@@ -45,6 +52,10 @@ pub(crate) struct IndexWorld {
 impl IndexWorld {
     /// Half of the entities are imported, and the rest appear as they are written.
     pub(crate) fn new(seed: u64, entities: u32) -> Self {
+        Self::with_spec(seed, entities, spec)
+    }
+
+    pub(crate) fn with_spec(seed: u64, entities: u32, spec: fn(Tuning) -> StoreSpec) -> Self {
         let (rng, reference) =
             (Pcg64Mcg::seed_from_u64(seed), ReferenceIndex::new(spec(Tuning::tiny()).attributes));
         let mut world =
@@ -116,7 +127,7 @@ impl IndexWorld {
         values.iter().map(|(name, value)| (name, value.as_ref().map(Value::as_ref))).collect()
     }
 
-    fn value(&mut self, name: &str) -> Value {
+    pub(crate) fn value(&mut self, name: &str) -> Value {
         match (name, self.rng.random_range(0..12)) {
             ("status", choice) => ["loaded", "Loaded", ""][choice % 3].into(),
             ("size", 0) => 0.0.into(),
@@ -177,7 +188,11 @@ pub(crate) fn digest(store: &dyn Store, at: Position) -> Result<u64, QueryError>
     }
 }
 
-fn ask(store: &dyn Store, at: Position, query: &Query) -> Result<QueryAnswer, QueryError> {
+pub(crate) fn ask(
+    store: &dyn Store,
+    at: Position,
+    query: &Query,
+) -> Result<QueryAnswer, QueryError> {
     store.answer(at, query).map_err(|error| match error {
         AnswerError::Query(error) => error,
         AnswerError::Store(error) => panic!("{error}"),

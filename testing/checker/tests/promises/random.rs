@@ -169,7 +169,8 @@ impl RandomRun {
             4..8 => {
                 let equals = self.some(1, |run| ("status".into(), run.value()));
                 let text = self.pick(&["fish", "CAFÉ", "fish frozen"]).into();
-                let search = Search { equals, text, key_scope: self.key_scope() };
+                let search =
+                    Search { equals, text, key_scope: self.key_scope(), ..Search::default() };
                 Call::Search { search, limit, page: None, at }
             }
             _ => Call::Read { entities: self.some(3, |run| (run.key(), run.selection())), at },

@@ -36,6 +36,8 @@ pub(crate) enum Action {
     Conditional,
     Read,
     Search,
+    /// One with filters, a sort, attributes or a count.
+    FilteredSearch,
     History,
     Scan,
     Watch,
@@ -88,8 +90,13 @@ impl SimClient {
                 let (entities, at) = (self.any_entities(), self.any_snapshot());
                 self.ask(Call::Read { entities, at }, None).await;
             }
-            Action::Search => {
-                let (search, at) = (data::search(&mut self.rng), self.any_snapshot());
+            Action::Search | Action::FilteredSearch => {
+                let draw = if matches!(action, Action::Search) {
+                    data::search
+                } else {
+                    data::filtered_search
+                };
+                let (search, at) = (draw(&mut self.rng), self.any_snapshot());
                 let limit = self.rng.pick(&[1, 1, 2, 100]);
                 self.page_through(Call::Search { search, limit, page: None, at }, PAGES).await;
             }

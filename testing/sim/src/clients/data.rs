@@ -4,13 +4,14 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use bytes::Bytes;
 use meridian_model::api::{Call, IdempotencyKey};
-use meridian_model::query::{KeyFilter, Search};
+use meridian_model::query::{Filter, KeyFilter, Search, Sort};
 use meridian_model::{
     Buckets, Changes, Condition, Edit, Field, Key, Name, Read, Selection, Test, Transaction, Value,
     WriteIntent, WriteTarget,
 };
 
 use crate::rng::SimRng;
+use crate::searches::ORDERED;
 
 /// Plain writes may set these, and transactions read and write them too.
 const PLAIN: [&str; 5] = ["status", "carrier", "description", "weight", "next"];
@@ -165,6 +166,26 @@ pub(super) fn search(rng: &mut SimRng) -> Search {
         }
     }
     search
+}
+
+pub(super) fn filtered_search(rng: &mut SimRng) -> Search {
+    let mut search = if rng.chance(0.2) { search(rng) } else { Search::default() };
+    if rng.chance(0.4) {
+        let name = rng.pick(&["status", "carrier"]);
+        search.filters.push((name.into(), Filter::AnyOf(vec![value(rng, name), value(rng, name)])));
+    }
+    for _ in 0..rng.pick(&[0, 0, 1, 2]) {
+        let bounds = [Filter::LessThan, Filter::AtMost, Filter::GreaterThan, Filter::AtLeast];
+        let operands = [("weight", number(rng)), ("next", entity(rng).into())];
+        let (name, operand) = rng.pick(&operands);
+        search.filters.push((name.into(), rng.pick(&bounds)(operand)));
+    }
+    if search == Search::default() || rng.chance(0.6) {
+        search.sort =
+            Some(Sort { attribute: rng.pick(&ORDERED).into(), descending: rng.chance(0.5) });
+    }
+    search.attributes = (0..rng.below(3)).map(|_| attribute(rng)).collect();
+    Search { count: rng.chance(0.5), ..search }
 }
 
 pub(super) fn filter(rng: &mut SimRng) -> KeyFilter {

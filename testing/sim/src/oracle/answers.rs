@@ -117,7 +117,7 @@ impl Oracle {
             }
             (
                 Call::Search { search, limit, at, .. },
-                Reply::Search { position, entities, next_page },
+                Reply::Search { position, entities, next_page, values, count },
             ) => {
                 let mut pages = self.earlier_pages(open, *at, *position);
                 check_page(entities.len(), *limit, next_page.is_some());
@@ -126,7 +126,15 @@ impl Oracle {
                     self.may_be_indexed(&open.call, pages.index, true),
                     "no index has {search:?}"
                 );
-                self.check_hits(search, &pages, next_page.is_none());
+                self.check_hits(search, &pages, next_page.is_none(), *count);
+                let shown = entities.iter().filter(|_| !search.attributes.is_empty());
+                let wanted =
+                    shown.map(|key| (key.clone(), Selection::Only(search.attributes.clone())));
+                self.check_read(
+                    &Vec::from_iter(wanted),
+                    *position,
+                    values.as_deref().unwrap_or(&[]),
+                );
                 self.pages.insert(id.0, pages);
             }
             (

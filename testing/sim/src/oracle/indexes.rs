@@ -4,7 +4,7 @@
 //! that has served since. All of its pages must be right for one of those.
 
 use meridian_model::cluster::{RoleName, SetStage, ShardSet};
-use meridian_model::query::Search;
+use meridian_model::query::{Filter, Search};
 use meridian_model::{Shard, StoreKind};
 
 use super::{Call, OpenCall, Oracle, PagedQuery};
@@ -15,7 +15,13 @@ impl Oracle {
         self.indexes.entry(serving.first).or_insert_with(|| serving.clone());
     }
 
-    pub(super) fn check_hits(&self, search: &Search, pages: &PagedQuery, complete: bool) {
+    pub(super) fn check_hits(
+        &self,
+        search: &Search,
+        pages: &PagedQuery,
+        complete: bool,
+        count: Option<u64>,
+    ) {
         let (at, mut hits) = (pages.position, pages.hits.clone());
         hits.sort();
         let indexes = self.indexes_since(pages.index);
@@ -24,8 +30,14 @@ impl Oracle {
             && each.iter().any(|matches| {
                 hits.iter().all(|hit| matches.contains(hit))
                     && (!complete || hits.len() == matches.len())
+                    && (search.sort.is_none() || matches.starts_with(&pages.hits))
+                    && count == search.count.then_some(matches.len() as u64)
             });
-        assert!(right, "wrong hits at {at} for {search:?}: {hits:?}, not any of {each:?}");
+        let hits = &pages.hits;
+        assert!(
+            right,
+            "wrong hits at {at} for {search:?}: {hits:?} of {count:?}, not any of {each:?}"
+        );
     }
 
     /// Whether it is a search that an index could, or could not, be asked.
@@ -52,5 +64,10 @@ impl Oracle {
 fn has_all_for(ShardSet { attributes, .. }: &ShardSet, call: &Call) -> bool {
     let Call::Search { search, .. } = call else { return true };
     search.equals.iter().all(|(name, _)| attributes.is_indexed(name))
+        && search.filters.iter().all(|(name, filter)| match filter {
+            Filter::AnyOf(_) => attributes.is_indexed(name),
+            _ => attributes.is_ordered(name),
+        })
+        && search.sort.iter().all(|sort| attributes.is_ordered(&sort.attribute))
         && (search.text.is_empty() || !attributes.text.is_empty())
 }

@@ -244,14 +244,14 @@ pub(super) fn same(a: &Value, b: &Value) -> bool {
 /// A number written out in full, to a fixed width, so that it sorts as its value does. Each digit
 /// of a negative number is negated.
 #[derive(PartialEq, Eq, PartialOrd, Ord)]
-struct Digits(Vec<i8>);
+pub(super) struct Digits(Vec<i8>);
 
 impl Digits {
     /// Enough for any float, before the point and after it.
     const WHOLE: usize = 309;
     const FRACTION: usize = 1_074;
 
-    fn of(value: &Value) -> Option<Self> {
+    pub(super) fn of(value: &Value) -> Option<Self> {
         let text = match value {
             Value::Integer(number) => format!("{number}{}", "0".repeat(Self::FRACTION)),
             Value::Float(number) => format!("{number:.*}", Self::FRACTION),

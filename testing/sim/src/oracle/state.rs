@@ -7,6 +7,7 @@ use std::collections::BTreeMap;
 use meridian_model::query::{Cell, Change, ChangeEvent, EntityState, KeyFilter, Search};
 use meridian_model::{Attributes, Field, Key, Position, Selection, Value, ValueRef, Write};
 
+use super::order;
 use super::rights::is_inside;
 use super::serial::same;
 
@@ -78,8 +79,11 @@ impl OracleState {
         states.filter(|(_, state)| state.cells.iter().any(|cell| cell.value.is_some()))
     }
 
-    /// In key order.
+    /// In the order of its sort, and otherwise of keys.
     pub(super) fn search(&self, search: &Search, kinds: &Attributes, at: Position) -> Vec<Key> {
+        let has_no_condition =
+            search.equals.is_empty() && search.filters.is_empty() && search.text.is_empty();
+        let only_sort = search.sort.as_ref().filter(|_| has_no_condition);
         let matches = |state: &EntityState| {
             let texts = kinds.text.iter().filter_map(|name| state.value(name)?.as_str());
             let found: Vec<String> = texts.flat_map(words).collect();
@@ -88,9 +92,17 @@ impl OracleState {
                 .iter()
                 .all(|(name, value)| state.value(name).is_some_and(|it| same(it, value)))
                 && words(&search.text).all(|word| found.contains(&word))
+                && search.filters.iter().all(|(name, filter)| {
+                    state.value(name).is_some_and(|it| order::passes(it, filter))
+                })
+                && only_sort.is_none_or(|sort| state.value(&sort.attribute).is_some())
         };
         let visible = self.entities(at).filter(|(key, _)| is_inside(&search.key_scope, key));
-        visible.filter(|(_, state)| matches(state)).map(|(key, _)| key.clone()).collect()
+        let mut hits = Vec::from_iter(visible.filter(|(_, state)| matches(state)));
+        if let Some(sort) = &search.sort {
+            hits.sort_by(|(_, a), (_, b)| order::compare(sort, a, b));
+        }
+        hits.into_iter().map(|(key, _)| key.clone()).collect()
     }
 
     pub(super) fn events(

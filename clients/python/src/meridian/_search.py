@@ -1,0 +1,58 @@
+"""What a search asks for, and the pages of a search and of a scan."""
+
+from collections.abc import Iterable, Mapping
+from dataclasses import dataclass
+from typing import Any, TypeAlias, TypedDict
+
+from ._errors import Invalid
+from ._types import Json, Page, Value, encode, parse_entities
+
+
+class Filter(TypedDict, total=False):
+    """What one attribute must meet. `any_of` needs it to be indexed, and the others ordered."""
+
+    any_of: Iterable[Value]
+    less_than: int | float | str
+    at_most: int | float | str
+    greater_than: int | float | str
+    at_least: int | float | str
+
+
+Where: TypeAlias = Mapping[str, Value | Filter]
+
+
+@dataclass(frozen=True)
+class EntityPage(Page[str]):
+    """One page of a search or a scan. Its items are keys."""
+
+    values: dict[str, dict[str, Value]]
+    """By key: the `attributes` that a search named, or all that a scan found."""
+    count: int | None
+    """The hits of all pages, if the search asked for that."""
+
+
+def encode_where(where: Where | None) -> Json:
+    def operand(word: str, given: Any) -> Any:
+        if word != "any_of":
+            return encode(given)
+        if isinstance(given, str | bytes) or not isinstance(given, Iterable):
+            raise Invalid("`any_of` takes a list of values")
+        return [encode(value) for value in given]
+
+    def condition(wanted: Value | Filter) -> Any:
+        if isinstance(wanted, Mapping):
+            return {word: operand(word, given) for word, given in wanted.items()}
+        return encode(wanted)
+
+    return {name: condition(wanted) for name, wanted in (where or {}).items()}
+
+
+def parse_hits(json: Json, earlier_count: int | None) -> EntityPage:
+    values = parse_entities({"entities": json.get("values", {})})
+    count = json.get("count", earlier_count)
+    return EntityPage(json["position"], json["entities"], json["next_page"], values, count)
+
+
+def parse_scan(json: Json) -> EntityPage:
+    values = parse_entities(json)
+    return EntityPage(json["position"], list(values), json["next_page"], values, None)

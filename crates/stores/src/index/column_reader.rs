@@ -1,0 +1,341 @@
+//! Reads a whole column at one position: the entities that have some term, or every ordered value.
+//!
+//! The writer waits for a reader's lock, so that is taken for one short step at a time, and a flush
+//! may finish between two steps. The unflushed changes are therefore read first, and the pages last:
+//! a change that moves in between is seen twice, and never missed.
+
+use std::collections::BTreeMap;
+use std::ops::Range;
+
+use meridian_model::Position;
+
+use super::doc_set::DocSet;
+use super::lexicon::Posting;
+use super::overflow::Overflow;
+use super::recent::AsOf;
+use super::rows::{ColumnId, DocId, RowTable, Zone, damaged};
+use super::spans::Span;
+use super::{Index, IndexShared, page};
+use crate::terms::OrderedTerm;
+use crate::{AnswerResult, ITEM_WORK, LOOKUP_WORK, QueryView, Term};
+
+/// How many recent changes, postings or values one step reads.
+const STEP: usize = 1 << 16;
+/// The same, while each may need a lookup in the overflow.
+const OVERFLOW_STEP: usize = 1 << 9;
+
+/// The work of passing over one change or flushed posting; and of examining a value or a recent posting.
+const SCAN_WORK: usize = 2;
+const EXAMINE_WORK: usize = 16;
+/// The work of finding an entity's last change in memory.
+const CHECK_WORK: usize = 64;
+
+/// Takes a column's values, in any order. One may come twice.
+pub(super) trait ValueSink {
+    /// It wants no value outside this, which may narrow as it takes more.
+    fn span(&self) -> Span;
+
+    fn wants(&self, value: &[u8]) -> bool;
+
+    fn take(&mut self, entity: DocId, value: &[u8]) -> AnswerResult<()>;
+
+    /// The pages of a zone are read in ascending order of this.
+    fn urgency(&self, _page: Span) -> u128 {
+        0
+    }
+}
+
+pub(super) struct ColumnReader<'a> {
+    pub(super) index: &'a Index,
+    pub(super) view: &'a QueryView<'a>,
+    pub(super) entities: DocId,
+    pub(super) column: ColumnId,
+    /// No other entity is read.
+    pub(super) among: &'a DocSet,
+}
+
+impl ColumnReader<'_> {
+    /// Adds the entities that have any of these terms.
+    pub(super) fn find(&self, terms: &[Term], found: &mut DocSet) -> AnswerResult<()> {
+        for term in terms {
+            self.find_recent(term, found)?;
+            self.find_overflowed(term, found)?;
+        }
+        // Postings are checked one by one, until it would be cheaper to list every changed entity.
+        let mut allowance = self.index.retained(self.view)?.recent.len() * SCAN_WORK;
+        let mut changed = None::<DocSet>;
+        for (zone, term) in self.zones().flat_map(|zone| terms.iter().map(move |it| (zone, it))) {
+            if changed.is_none() {
+                let shared = self.index.retained(self.view)?;
+                let flushed = self.flushed(&shared, zone, term)?;
+                if flushed.len() <= step(&shared)
+                    && let Some(left) = allowance.checked_sub(flushed.len() * CHECK_WORK)
+                {
+                    allowance = left;
+                    for entity in flushed {
+                        if !self.has_changed(&shared, entity)? {
+                            found.insert(entity);
+                        }
+                    }
+                    continue;
+                }
+            }
+            let changed = match &changed {
+                Some(changed) => changed,
+                None => changed.insert(self.changed()?),
+            };
+            let flushed = self.flushed(&*self.index.retained(self.view)?, zone, term)?;
+            flushed.into_iter().filter(|it| !changed.contains(*it)).for_each(|it| found.insert(it));
+        }
+        Ok(())
+    }
+
+    /// Gives the sink each value that it wants.
+    pub(super) fn read_values(&self, sink: &mut impl ValueSink) -> AnswerResult<()> {
+        self.read_recent_values(sink)?;
+        self.zones().try_for_each(|zone| self.read_overflowed_values(zone, sink))?;
+        for zone in self.zones() {
+            let mut blocks = self.blocks(zone, sink.span())?;
+            blocks.sort_by_key(|(_, span)| sink.urgency(span.unwrap_or(Span::ALL)));
+            for (block, span) in blocks {
+                if span.is_none_or(|span| !span.intersect(sink.span()).is_empty()) {
+                    self.read_block(block, span.is_some(), sink)?;
+                }
+            }
+        }
+        Ok(())
+    }
+
+    fn zones(&self) -> Range<Zone> {
+        0..self.index.layout.zones(self.entities)
+    }
+
+    fn overflow(&self, shared: &IndexShared) -> Option<Overflow<'_>> {
+        shared.overflow(&*self.index.engine, self.view.at)
+    }
+
+    /// The position of the entity's last change, if that is in the overflow.
+    fn last_overflowed(
+        &self,
+        shared: &IndexShared,
+        entity: DocId,
+    ) -> AnswerResult<Option<Position>> {
+        let Some(overflow) = self.overflow(shared) else { return Ok(None) };
+        self.view.meter.spend(LOOKUP_WORK / 2)?;
+        let (zone, offset) = self.index.layout.split(entity);
+        let in_memory = shared.recent.as_of(self.view.at).last_change(entity, self.column);
+        Ok(overflow.last_change(zone, (offset, self.column))?.filter(|it| Some(*it) > in_memory))
+    }
+
+    /// Whether what the pages say of the entity is stale.
+    fn has_changed(&self, shared: &IndexShared, entity: DocId) -> AnswerResult<bool> {
+        self.view.meter.spend(CHECK_WORK)?;
+        Ok(shared.recent.has_change(entity, self.column, self.view.at)
+            || self.last_overflowed(shared, entity)?.is_some())
+    }
+
+    fn is_current(
+        &self,
+        shared: &IndexShared,
+        recent: AsOf<'_>,
+        it: Posting,
+    ) -> AnswerResult<bool> {
+        Ok(self.among.contains(it.entity.into())
+            && recent.current(it) == Some(self.column)
+            && self.last_overflowed(shared, it.entity.into())?.is_none())
+    }
+
+    fn find_recent(&self, term: &Term, found: &mut DocSet) -> AnswerResult<()> {
+        let mut last = None;
+        loop {
+            let (shared, after) = (self.index.retained(self.view)?, last.take());
+            let recent = shared.recent.as_of(self.view.at);
+            let postings = recent.visible_after(recent.postings(term), |it| it.change, after);
+            self.view.meter.spend(ITEM_WORK + EXAMINE_WORK * postings.len().min(step(&shared)))?;
+            for posting in postings.take(step(&shared)) {
+                if self.is_current(&shared, recent, *posting)? {
+                    found.insert(posting.entity.into());
+                }
+                last = Some(posting.change);
+            }
+            if last.is_none() {
+                return Ok(());
+            }
+        }
+    }
+
+    fn find_overflowed(&self, term: &Term, found: &mut DocSet) -> AnswerResult<()> {
+        let Some(overflow) = self.overflow(&*self.index.retained(self.view)?) else {
+            return Ok(());
+        };
+        for zone in self.zones() {
+            let mut posted = BTreeMap::new();
+            overflow.postings(zone, term.as_bytes(), self.view.meter, |(offset, column), at| {
+                let entity = self.index.layout.join(zone, offset);
+                if column == self.column && self.among.contains(entity) {
+                    let last = posted.entry(entity).or_insert(at);
+                    *last = at.max(*last);
+                }
+            })?;
+            for (entity, at) in posted {
+                if self.last_overflowed(&*self.index.retained(self.view)?, entity)? == Some(at) {
+                    found.insert(entity);
+                }
+            }
+        }
+        Ok(())
+    }
+
+    /// The entities that the zone's page lists, including stale ones.
+    fn flushed(&self, shared: &IndexShared, zone: Zone, term: &Term) -> AnswerResult<Vec<DocId>> {
+        let (Index { engine, layout, .. }, term, mut offsets) =
+            (self.index, term.as_bytes(), Vec::new());
+        shared.pages.read(&**engine, (zone, layout.hash(term)), |page| {
+            let lists = page::read(page)?;
+            let list = lists.iter().find(|it| (it.term.0, it.column) == (term, self.column));
+            list.inspect(|list| list.unpack_into(&mut offsets));
+            Ok(())
+        })?;
+        self.view.meter.spend(LOOKUP_WORK + term.len() + SCAN_WORK * offsets.len())?;
+        offsets.retain(|offset| self.among.contains(layout.join(zone, *offset)));
+        Ok(offsets.into_iter().map(|offset| layout.join(zone, offset)).collect())
+    }
+
+    /// Every entity that [has changed](Self::has_changed). It holds for pages that are read later.
+    fn changed(&self) -> AnswerResult<DocSet> {
+        let (mut changed, mut left) = (DocSet::empty(self.entities), usize::MAX);
+        while left > 0 {
+            let shared = self.index.retained(self.view)?;
+            let recent = shared.recent.as_of(self.view.at);
+            self.view.meter.spend(SCAN_WORK * recent.len().min(STEP))?;
+            left = recent.visit_changed(self.column, left, STEP, |it| changed.insert(it));
+        }
+        let overflow = self.overflow(&*self.index.retained(self.view)?);
+        for (overflow, zone) in overflow.iter().cycle().zip(self.zones()) {
+            overflow.changes(zone, self.column, self.view.meter, |entity, _, _| {
+                changed.insert(entity);
+                Ok(())
+            })?;
+        }
+        Ok(changed)
+    }
+
+    fn read_recent_values(&self, sink: &mut impl ValueSink) -> AnswerResult<()> {
+        let mut last = None;
+        loop {
+            let (shared, after) = (self.index.retained(self.view)?, last.take());
+            let (recent, meter) = (shared.recent.as_of(self.view.at), self.view.meter);
+            let until = meter.spent() + (STEP * EXAMINE_WORK) as u64;
+            for it in recent.values_after(after).take_while(|_| meter.spent() < until) {
+                meter.spend(EXAMINE_WORK)?;
+                if self.among.contains(it.posting.entity.into())
+                    && sink.wants(it.sort_key())
+                    && self.is_current(&shared, recent, it.posting)?
+                {
+                    sink.take(it.posting.entity.into(), it.sort_key())?;
+                }
+                last = Some(it.posting.change);
+            }
+            if last.is_none() {
+                return Ok(());
+            }
+        }
+    }
+
+    fn read_overflowed_values(&self, zone: Zone, sink: &mut impl ValueSink) -> AnswerResult<()> {
+        let Some(overflow) = self.overflow(&*self.index.retained(self.view)?) else {
+            return Ok(());
+        };
+        overflow.changes(zone, self.column, self.view.meter, |entity, at, value| {
+            let is_taken = !value.is_empty()
+                && self.among.contains(entity)
+                && sink.wants(value)
+                && self.last_overflowed(&*self.index.retained(self.view)?, entity)? == Some(at);
+            if is_taken { sink.take(entity, value) } else { Ok(()) }
+        })
+    }
+
+    fn page_of(&self, kind: OrderedTerm, entity: DocId) -> (Zone, u64) {
+        let (zone, offset) = self.index.layout.split(entity);
+        (zone, self.index.layout.ordered_page(kind, self.column, offset))
+    }
+
+    /// The zone's blocks that may have a value in `wanted`, with their spans where those are known.
+    fn blocks(&self, zone: Zone, wanted: Span) -> AnswerResult<Vec<(Range<DocId>, Option<Span>)>> {
+        let (layout, shared) = (self.index.layout, self.index.retained(self.view)?);
+        let entities = layout.join(zone, 0)..layout.join(zone + 1, 0).min(self.entities);
+        let (size, mut blocks) = (layout.block_size(), Vec::new());
+        for block in entities.step_by(size as usize).map(|first| first..first + DocId::from(size)) {
+            if self.among.may_overlap(&block) {
+                self.view.meter.spend(CHECK_WORK)?;
+                let span = shared.spans.get(self.page_of(OrderedTerm::Short, block.start));
+                if !span.unwrap_or(Span::ALL).intersect(wanted).is_empty() {
+                    blocks.push((block, span));
+                }
+            }
+        }
+        Ok(blocks)
+    }
+
+    fn read_block(
+        &self,
+        block: Range<DocId>,
+        is_span_known: bool,
+        sink: &mut impl ValueSink,
+    ) -> AnswerResult<()> {
+        let shared = self.index.retained(self.view)?;
+        let id @ (zone, number) = self.page_of(OrderedTerm::Short, block.start);
+        let row = self.index.engine.get(&RowTable::Pages.key(zone, number))?;
+        let lists = read_lists(row.as_deref())?;
+        if !is_span_known {
+            shared.spans.note_read(id, Span::of(lists.iter().map(|list| list.term.0)));
+        }
+        self.view.meter.spend(LOOKUP_WORK + EXAMINE_WORK * lists.len())?;
+        let mut offsets = Vec::new();
+        for list in lists.iter().filter(|list| list.column == self.column) {
+            let short = match OrderedTerm::parse(list.term.0) {
+                Some((OrderedTerm::Short, value)) if sink.wants(value) => Some(value),
+                Some((OrderedTerm::Cut, _)) => None,
+                _ => continue,
+            };
+            list.unpack_into(&mut offsets);
+            for entity in offsets.drain(..).map(|offset| self.index.layout.join(zone, offset)) {
+                if block.contains(&entity)
+                    && self.among.contains(entity)
+                    && !self.has_changed(&shared, entity)?
+                {
+                    match short {
+                        Some(value) => sink.take(entity, value)?,
+                        None => self.read_long_value(entity, sink)?,
+                    }
+                }
+            }
+        }
+        Ok(())
+    }
+
+    fn read_long_value(&self, entity: DocId, sink: &mut impl ValueSink) -> AnswerResult<()> {
+        let (zone, number) = self.page_of(OrderedTerm::Long, entity);
+        let row = self.index.engine.get(&RowTable::Pages.key(zone, number))?;
+        self.view.meter.spend(LOOKUP_WORK + row.as_deref().map_or(0, <[u8]>::len))?;
+        for list in read_lists(row.as_deref())?.iter().filter(|list| list.column == self.column) {
+            let Some((OrderedTerm::Long, value)) = OrderedTerm::parse(list.term.0) else {
+                continue;
+            };
+            let mut offsets = Vec::new();
+            list.unpack_into(&mut offsets);
+            if offsets.contains(&self.index.layout.split(entity).1) {
+                return if sink.wants(value) { sink.take(entity, value) } else { Ok(()) };
+            }
+        }
+        Err(damaged("a long ordered value is missing").into())
+    }
+}
+
+fn step(shared: &IndexShared) -> usize {
+    if shared.has_overflow() { OVERFLOW_STEP } else { STEP }
+}
+
+fn read_lists(row: Option<&[u8]>) -> crate::Result<Vec<page::PackedList<'_>>> {
+    Ok(row.map_or(Ok(Vec::new()), page::read)?)
+}

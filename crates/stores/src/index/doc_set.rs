@@ -1,0 +1,54 @@
+//! A set of a shard's entities, at one bit for each.
+
+use std::ops::Range;
+
+use super::rows::DocId;
+
+#[derive(Clone)]
+pub(super) struct DocSet(Vec<u64>);
+
+impl DocSet {
+    pub(super) fn empty(entities: DocId) -> Self {
+        Self(vec![0; entities.div_ceil(64) as usize])
+    }
+
+    /// It may also have a few doc ids that no entity has.
+    pub(super) fn full(entities: DocId) -> Self {
+        Self(vec![u64::MAX; entities.div_ceil(64) as usize])
+    }
+
+    pub(super) fn insert(&mut self, entity: DocId) {
+        if let Some(word) = self.0.get_mut((entity / 64) as usize) {
+            *word |= 1 << (entity % 64);
+        }
+    }
+
+    pub(super) fn contains(&self, entity: DocId) -> bool {
+        self.0.get((entity / 64) as usize).is_some_and(|word| word >> (entity % 64) & 1 == 1)
+    }
+
+    /// Never false if it has one of them.
+    pub(super) fn may_overlap(&self, entities: &Range<DocId>) -> bool {
+        let mut words = entities.start / 64..entities.end.div_ceil(64);
+        words.any(|nth| self.0.get(nth as usize).is_some_and(|word| *word != 0))
+    }
+
+    pub(super) fn len(&self) -> u64 {
+        self.0.iter().map(|word| u64::from(word.count_ones())).sum()
+    }
+
+    pub(super) fn remove_all(&mut self, others: &Self) {
+        self.0.iter_mut().zip(&others.0).for_each(|(word, other)| *word &= !other);
+    }
+
+    /// In order.
+    pub(super) fn iter_from(&self, first: DocId) -> impl Iterator<Item = DocId> {
+        let words = self.0.iter().enumerate().skip((first / 64) as usize);
+        let members = words.flat_map(|(nth, word)| {
+            let rests = std::iter::successors(Some(*word), |it| Some(it & it.wrapping_sub(1)));
+            let bits = rests.take_while(|rest| *rest != 0).map(u64::trailing_zeros);
+            bits.map(move |bit| nth as DocId * 64 + DocId::from(bit))
+        });
+        members.filter(move |entity| *entity >= first)
+    }
+}

@@ -1,0 +1,109 @@
+//! Builds one page of a sorted search from hits that come in any order, holding only that page.
+
+use std::collections::BTreeSet;
+
+use meridian_model::query::{Hit, Sort, SortKey, SortRank};
+use meridian_model::{Key, KeyScope, limits};
+
+use super::column_reader::ValueSink;
+use super::key_page::KeyReader;
+use super::rows::DocId;
+use super::search::HIT_OVERHEAD;
+use super::select::ValueRange;
+use super::spans::Span;
+use crate::{AnswerResult, QueryMeter};
+
+type RankedHit = (SortRank<SortKey>, Key);
+
+pub(super) struct TopHits<'a> {
+    sort: &'a Sort,
+    key_scope: &'a KeyScope,
+    range: &'a ValueRange<'a>,
+    /// The page lies strictly between this and `cutoff`.
+    after: Option<&'a Hit>,
+    /// The first of the hits that did not fit.
+    cutoff: Option<Hit>,
+    limit: usize,
+    best: BTreeSet<RankedHit>,
+    bytes: usize,
+    keys: KeyReader<'a>,
+    meter: &'a QueryMeter,
+}
+
+fn size((rank, key): &RankedHit) -> usize {
+    HIT_OVERHEAD + key.len() + rank.value().map_or(0, |it| it.0.len())
+}
+
+fn unranked((rank, key): RankedHit) -> Hit {
+    Hit { key, value: rank.value().cloned() }
+}
+
+impl<'a> TopHits<'a> {
+    pub(super) fn new(
+        sort: &'a Sort,
+        (key_scope, range): (&'a KeyScope, &'a ValueRange<'a>),
+        after: Option<&'a Hit>,
+        limit: u32,
+        keys: KeyReader<'a>,
+        meter: &'a QueryMeter,
+    ) -> Self {
+        let (limit, (cutoff, best, bytes)) = (limit as usize, Default::default());
+        Self { sort, key_scope, range, after, cutoff, limit, best, bytes, keys, meter }
+    }
+
+    pub(super) fn offer(&mut self, entity: DocId, value: Option<&[u8]>) -> AnswerResult<()> {
+        let key = self.keys.get_metered(entity, self.meter)?;
+        let place = (self.sort.rank(value), &key);
+        if !self.key_scope.admits(&key)
+            || self.after.is_some_and(|after| place <= self.sort.place(after))
+            || self.cutoff.as_ref().is_some_and(|cutoff| place >= self.sort.place(cutoff))
+        {
+            return Ok(());
+        }
+        let hit = (self.sort.rank(value.map(|it| SortKey(it.to_vec()))), key);
+        let bytes = size(&hit);
+        self.meter.spend(bytes)?;
+        self.bytes += if self.best.insert(hit) { bytes } else { 0 };
+        while self.best.len() > if self.bytes > limits::PAGE_BYTES { 1 } else { self.limit } {
+            let last = self.best.pop_last().expect("it is not empty");
+            self.bytes -= size(&last);
+            self.cutoff = Some(unranked(last));
+        }
+        Ok(self.meter.hold(self.bytes)?)
+    }
+
+    pub(super) fn has_more(&self) -> bool {
+        self.cutoff.is_some()
+    }
+
+    /// With whether there is another.
+    pub(super) fn into_page(self) -> (Vec<Hit>, bool) {
+        (self.best.into_iter().map(unranked).collect(), self.cutoff.is_some())
+    }
+}
+
+impl ValueSink for TopHits<'_> {
+    fn span(&self) -> Span {
+        let onwards = |it: &SortKey| Span::beyond(&it.0, !self.sort.descending);
+        let start =
+            self.after.map_or(Span::ALL, |it| it.value.as_ref().map_or(Span::EMPTY, onwards));
+        let cutoff = self.cutoff.as_ref().and_then(|it| it.value.as_ref());
+        let end = cutoff.map_or(Span::ALL, |it| Span::beyond(&it.0, self.sort.descending));
+        self.range.span().intersect(start).intersect(end)
+    }
+
+    fn wants(&self, value: &[u8]) -> bool {
+        let rank = self.sort.rank(Some(value));
+        self.cutoff.as_ref().is_none_or(|cutoff| rank <= self.sort.place(cutoff).0)
+            && self.after.is_none_or(|after| rank >= self.sort.place(after).0)
+            && self.range.contains(value)
+    }
+
+    fn take(&mut self, entity: DocId, value: &[u8]) -> AnswerResult<()> {
+        self.offer(entity, Some(value))
+    }
+
+    fn urgency(&self, page: Span) -> u128 {
+        if self.sort.descending { !page.greatest } else { page.least }
+    }
+}

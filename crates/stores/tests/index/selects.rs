@@ -1,0 +1,162 @@
+//! Filters, sorts and counts, against a plain scan of the reference model.
+
+use meridian_model::query::{Filter, Hit, Query, QueryAnswer, QueryError, Search, Sort};
+use meridian_model::{Key, KeyScope, Name, Position, Value};
+use meridian_stores::{Store, Tuning};
+use rand::RngExt;
+use rand::seq::IndexedRandom;
+
+use crate::world::{INDEXED, IndexWorld, ORDERED, ask, digest, ordered_spec};
+use crate::{IndexCopy, tuned};
+
+/// The world's numbers are all small and whole.
+fn comparable(value: &Value) -> (u8, i64, &[u8]) {
+    match value {
+        Value::Integer(number) => (0, *number, &[]),
+        Value::Float(number) => (0, *number as i64, &[]),
+        Value::String(text) => (1, 0, text.as_bytes()),
+        Value::Boolean(flag) => (2, i64::from(*flag), &[]),
+        Value::Bytes(bytes) => (3, 0, bytes),
+    }
+}
+
+fn passes(value: &Value, filter: &Filter) -> bool {
+    let value = comparable(value);
+    let mut alike = filter.operands().iter().map(comparable).filter(|it| it.0 == value.0);
+    alike.any(|operand| match filter {
+        Filter::AnyOf(_) => value == operand,
+        Filter::LessThan(_) => value < operand,
+        Filter::AtMost(_) => value <= operand,
+        Filter::GreaterThan(_) => value > operand,
+        Filter::AtLeast(_) => value >= operand,
+    })
+}
+
+fn scan(world: &IndexWorld, at: Position, search: &Search) -> Vec<Key> {
+    let mut hits = Vec::from_iter(world.reference.matching(at, search).filter(|(.., cells)| {
+        let is_passed = |(name, it): &(Name, _)| cells.get(name).is_some_and(|own| passes(own, it));
+        search.filters.iter().all(is_passed)
+    }));
+    if let Some(Sort { attribute, descending }) = &search.sort {
+        if search.equals.is_empty() && search.filters.is_empty() && search.text.is_empty() {
+            hits.retain(|(.., cells)| cells.contains_key(attribute));
+        }
+        hits.sort_by(|a, b| {
+            let [first, second] = [a, b].map(|hit| hit.2.get(attribute).map(comparable));
+            let order = if *descending { second.cmp(&first) } else { first.cmp(&second) };
+            first.is_none().cmp(&second.is_none()).then(order).then(a.1.cmp(b.1))
+        });
+    }
+    hits.into_iter().map(|(_, key, _)| key.clone()).collect()
+}
+
+fn draw(world: &mut IndexWorld) -> Search {
+    let mut search = if world.rng.random_bool(0.3) { world.search() } else { Search::default() };
+    for _ in 0..world.rng.random_range(0..3) {
+        let bounds = [Filter::LessThan, Filter::AtMost, Filter::GreaterThan, Filter::AtLeast];
+        let bound = bounds.get(world.rng.random_range(0..6));
+        let name = *if bound.is_some() { ORDERED } else { INDEXED }.choose(&mut world.rng).unwrap();
+        let filter = match bound {
+            Some(bound) => bound(world.value(name)),
+            None => Filter::AnyOf((0..3).map(|_| world.value(name)).collect()),
+        };
+        search.filters.push((name.into(), filter));
+    }
+    if search == Search::default() || world.rng.random_bool(0.6) {
+        let attribute = Name::from(*ORDERED.choose(&mut world.rng).unwrap());
+        search.sort = Some(Sort { attribute, descending: world.rng.random() });
+    }
+    if world.rng.random_bool(0.2) {
+        search.key_scope = KeyScope::Prefixes(["thing/1".into()].into());
+    }
+    Search { count: world.rng.random(), ..search }
+}
+
+/// A client part of the way through the pages of one search.
+struct SelectReader {
+    at: Position,
+    search: Search,
+    after: Option<Hit>,
+    expected: Vec<Key>,
+    count: u64,
+}
+
+impl SelectReader {
+    fn new(world: &mut IndexWorld, oldest: Position) -> Self {
+        let (at, search) =
+            (Position(world.rng.random_range(oldest.0..=world.end().0)), draw(world));
+        let expected = scan(world, at, &search);
+        let count = if search.count { expected.len() as u64 } else { 0 };
+        Self { at, search, after: None, expected, count }
+    }
+
+    /// Checks the next page, and says whether there is another.
+    fn next_page(&mut self, store: &dyn Store, limit: u32) -> Result<bool, QueryError> {
+        let (search, after) = (Box::new(self.search.clone()), self.after.take());
+        let answer = ask(store, self.at, &Query::Select { search, after, limit })?;
+        let QueryAnswer::Selected { hits, more, count } = answer else { panic!("{answer:?}") };
+        let page = Vec::from_iter(self.expected.drain(..self.expected.len().min(limit as usize)));
+        let keys = Vec::from_iter(hits.iter().map(|hit| hit.key.clone()));
+        let wanted = (page, !self.expected.is_empty(), self.count);
+        assert_eq!((keys, more, count), wanted, "{:?} at {}", self.search, self.at);
+        self.after = hits.last().cloned();
+        Ok(more)
+    }
+}
+
+/// Pages through 900 searches, from copies that apply, flush, crash and are re-seeded meanwhile.
+fn churn(seed: u64, tunings: [Tuning; 3]) {
+    let mut world = IndexWorld::with_spec(seed, [20, 300, 700][seed as usize % 3], ordered_spec);
+    let (mut copies, mut readers) = (tunings.map(ordered_spec).map(IndexCopy::of), Vec::new());
+    for _ in 0..150 {
+        world.grow();
+        copies.iter_mut().for_each(|copy| copy.step(&mut world));
+        let (one, oldest) = (world.rng.random_range(0..3), world.ago(Tuning::tiny().retention));
+        if world.rng.random_ratio(1, 40) {
+            copies[one].seed_from(&copies[(one + 1) % 3]);
+        }
+        let store = &*copies[one].store;
+        readers.extend((0..6).map(|_| SelectReader::new(&mut world, oldest)));
+        readers.retain_mut(|reader| match reader.next_page(store, world.rng.random_range(1..90)) {
+            Err(QueryError::TooOld { .. }) if reader.at < oldest => false,
+            more => more.unwrap(),
+        });
+        if world.rng.random_ratio(1, 10) {
+            assert_eq!(digest(store, oldest), Ok(world.reference.digest(oldest)), "seed {seed}");
+        }
+    }
+}
+
+#[test]
+fn filtered_sorted_and_counted_pages_equal_a_scan() {
+    let roomy = tuned(|index| index.layout = Tuning::default().index.layout);
+    (0..9).for_each(|seed| churn(seed, [Tuning::tiny(), roomy, tuned(|it| it.flush_effort = 8)]));
+}
+
+#[test]
+fn filtered_sorted_and_counted_pages_equal_a_scan_when_memory_overflows() {
+    (9..12).for_each(|seed| {
+        churn(seed, [0, 40, 200].map(|kb| tuned(|it| it.recent_bytes = kb << 10)))
+    });
+}
+
+#[test]
+fn a_flush_that_ends_during_a_select_loses_no_hit() {
+    for (seed, recent_bytes) in [(1, 64 << 20), (2, 200 << 10)] {
+        let tuning = tuned(|it| (it.recent_bytes, it.flush_effort) = (recent_bytes, 1 << 12));
+        let (mut world, copy) =
+            (IndexWorld::with_spec(seed, 300, ordered_spec), IndexCopy::of(ordered_spec(tuning)));
+        world.feed(&*copy.store).unwrap();
+        for _ in 0..40 {
+            let now = world.end();
+            let readers = Vec::from_iter((0..10).map(|_| SelectReader::new(&mut world, now)));
+            (0..5).for_each(|_| world.grow());
+            std::thread::scope(|scope| {
+                scope.spawn(|| world.feed(&*copy.store).unwrap());
+                for mut reader in readers {
+                    while reader.next_page(&*copy.store, 100).unwrap() {}
+                }
+            });
+        }
+    }
+}
