@@ -8,8 +8,10 @@ use std::time::{Duration, SystemTime};
 use anyhow::{Context as _, Result, bail};
 use meridian_lab::bench::workload::{RunPlan, Scale, Workload};
 use meridian_lab::bench::{BenchOptions, Rendezvous};
+use meridian_model::Name;
 use tokio::signal::unix::{SignalKind, signal};
 
+use crate::attributes::listed_name;
 use crate::context::{Exit, GlobalArgs};
 use crate::demo::nodes_in_a_region;
 use crate::heap;
@@ -52,6 +54,9 @@ pub(crate) struct BenchArgs {
     /// Give the local cluster TLS and tokens
     #[arg(long)]
     secure: bool,
+    /// Give the local cluster an ordered index of these attributes, such as eta
+    #[arg(long, value_name = "NAME,...", value_delimiter = ',', value_parser = listed_name)]
+    ordered: Vec<Name>,
     /// Scrape every node's metrics each second, and keep a console open
     #[arg(long)]
     watched: bool,
@@ -88,6 +93,9 @@ pub(crate) fn run(context: &GlobalArgs, args: BenchArgs) -> Result<Exit> {
     if context.cluster.is_none() && (region.is_some() || !matches!(rendezvous, Rendezvous::Alone)) {
         return Ok(context.usage_error("machines can share a run only on a --cluster"));
     }
+    if context.cluster.is_some() && !args.ordered.is_empty() {
+        return Ok(context.usage_error("a --cluster has its own indexes; see `meridian index add`"));
+    }
     if context.cluster.is_some() && args.secure {
         return Ok(context.usage_error("a --cluster's own file says whether it is secured"));
     }
@@ -112,6 +120,7 @@ pub(crate) fn run(context: &GlobalArgs, args: BenchArgs) -> Result<Exit> {
         binary: std::env::current_exe()?,
         nodes: args.nodes,
         secure: args.secure,
+        ordered: args.ordered,
         watched: args.watched,
         dir,
         keep,

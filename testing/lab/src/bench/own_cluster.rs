@@ -3,9 +3,9 @@
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result};
-use meridian_model::Cluster;
 use meridian_model::cluster::{ClusterFile, NodeConfig, RoleName};
 use meridian_model::durations;
+use meridian_model::{Cluster, Name};
 use tempfile::TempDir;
 
 use super::workload::RunPlan;
@@ -43,8 +43,10 @@ pub(crate) async fn start(
     dir: &Path,
     nodes: Option<u16>,
     secure: bool,
+    ordered: Vec<Name>,
 ) -> Result<LocalCluster> {
-    let layout = ClusterFile { secure, ..layout(plan, nodes, crate::bench::cores())? };
+    let mut layout = ClusterFile { secure, ..layout(plan, nodes, crate::bench::cores())? };
+    layout.attributes.ordered.extend(ordered);
     let cluster = Cluster::new(layout.clone())?;
     let divides_a_region = plan.faults().any(|fault| {
         let target = fault.fault_spec().aim(&cluster);

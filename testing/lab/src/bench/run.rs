@@ -7,7 +7,7 @@ use std::time::{Instant, SystemTime};
 use anyhow::{Context, Result, ensure};
 use meridian_checker::{CheckResources, EntitySample, Imported, Mesh, Setup, Spool};
 use meridian_freight::{EntityKind, Freight};
-use meridian_model::{Attributes, Changes, Cluster, Key, Region, limits};
+use meridian_model::{Attributes, Changes, Cluster, Key, Name, Region, limits};
 
 use super::caller::PreferredGateway;
 use super::load::{ClientAssignment, SharedStats};
@@ -39,6 +39,8 @@ pub struct BenchOptions {
     pub nodes: Option<u16>,
     /// Give that cluster TLS and tokens.
     pub secure: bool,
+    /// The attributes that a local cluster keeps ordered.
+    pub ordered: Vec<Name>,
     /// Scrape every node's metrics, and keep a console open.
     pub watched: bool,
     /// Where to make the run's folder.
@@ -72,7 +74,9 @@ pub async fn run(plan: RunPlan, options: BenchOptions) -> Result<BenchReport> {
         Some(cluster) => (Arc::new(cluster), None),
         None => {
             RunStage::announce("starting a local cluster");
-            let local = own_cluster::start(&plan, &binary, dir.path(), nodes, secure).await?;
+            let local =
+                own_cluster::start(&plan, &binary, dir.path(), nodes, secure, options.ordered)
+                    .await?;
             (Arc::clone(local.cluster()), Some(Arc::new(local)))
         }
     };
