@@ -35,7 +35,8 @@ pub(crate) enum OrderedTerm {
 impl OrderedTerm {
     const HEAD_BYTES: usize = 5;
     const SHORT_BYTES: usize = 256;
-    const CUT_BYTES: usize = 32;
+    /// How much of the sort key a `Cut` has.
+    pub(crate) const CUT_BYTES: usize = 32;
 
     /// With its sort key. `None` for any other kind of term.
     #[inline]
@@ -49,7 +50,7 @@ impl OrderedTerm {
     /// The `Cut` of a term, if that is `Long`.
     pub(crate) fn cut(term: &[u8]) -> Option<Vec<u8>> {
         (term[0] == Self::Long as u8)
-            .then(|| [&[Self::Cut as u8], &term[1..Self::CUT_BYTES]].concat())
+            .then(|| [&[Self::Cut as u8], &term[1..Self::HEAD_BYTES + Self::CUT_BYTES]].concat())
     }
 }
 

@@ -14,7 +14,7 @@ use super::lexicon::Posting;
 use super::overflow::Overflow;
 use super::recent::AsOf;
 use super::rows::{ColumnId, DocId, RowTable, Zone, damaged};
-use super::spans::Span;
+use super::spans::{KeyPrefix, Span};
 use super::{Index, IndexShared, page};
 use crate::terms::OrderedTerm;
 use crate::{AnswerResult, ITEM_WORK, LOOKUP_WORK, QueryView, Term};
@@ -40,8 +40,13 @@ pub(super) trait ValueSink {
     fn take(&mut self, entity: DocId, value: &[u8]) -> AnswerResult<()>;
 
     /// The pages of a zone are read in ascending order of this.
-    fn urgency(&self, _page: Span) -> u128 {
-        0
+    fn urgency(&self, _page: Span) -> KeyPrefix {
+        KeyPrefix::default()
+    }
+
+    /// For a block whose span overlaps the sink's.
+    fn wants_block(&mut self, _block: &Range<DocId>, _page: Span) -> AnswerResult<bool> {
+        Ok(true)
     }
 }
 
@@ -95,11 +100,16 @@ impl ColumnReader<'_> {
         self.read_recent_values(sink)?;
         self.zones().try_for_each(|zone| self.read_overflowed_values(zone, sink))?;
         for zone in self.zones() {
-            let mut blocks = self.blocks(zone, sink.span())?;
-            blocks.sort_by_key(|(_, span)| sink.urgency(span.unwrap_or(Span::ALL)));
+            let mut wanted = sink.span();
+            let mut blocks = self.blocks(zone, wanted)?;
+            blocks.sort_by_cached_key(|(_, span)| sink.urgency(span.unwrap_or(Span::ALL)));
             for (block, span) in blocks {
-                if span.is_none_or(|span| !span.intersect(sink.span()).is_empty()) {
+                let page = span.unwrap_or(Span::ALL);
+                if span.is_none()
+                    || (!page.intersect(wanted).is_empty() && sink.wants_block(&block, page)?)
+                {
                     self.read_block(block, span.is_some(), sink)?;
+                    wanted = sink.span();
                 }
             }
         }

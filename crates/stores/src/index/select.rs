@@ -15,11 +15,16 @@ use super::spans::Span;
 use super::top_hits::TopHits;
 use crate::{AnswerResult, QueryView, Term};
 
+/// An unsorted page is sought in stretches of doc ids: first in a small part of a zone, and then in
+/// ever longer ones.
+const STRETCHES_IN_A_ZONE: DocId = 64;
+const STRETCH_GROWTH: DocId = 4;
+
 pub(super) struct Selector<'a> {
-    index: &'a Index,
-    view: &'a QueryView<'a>,
-    search: &'a Search,
-    entities: DocId,
+    pub(super) index: &'a Index,
+    pub(super) view: &'a QueryView<'a>,
+    pub(super) search: &'a Search,
+    pub(super) entities: DocId,
 }
 
 impl<'a> Selector<'a> {
@@ -37,18 +42,18 @@ impl<'a> Selector<'a> {
         if clauses.is_empty() && ranges.is_empty() {
             ranges.push(ValueRange::any(&sort.as_ref().ok_or(QueryError::Unsupported)?.attribute));
         }
-        // A sort can stop early, so it applies its own attribute's range, unless all must be counted.
-        let is_sorted = |it: &ValueRange<'_>| sort.iter().any(|by| by.attribute == it.attribute);
-        let deferred = ranges.iter().position(is_sorted).filter(|_| !count);
-        let deferred = deferred.map(|nth| ranges.remove(nth));
+        // Unless all must be counted, these are applied only as far as the page reaches.
+        let (deferred, ranges): (Vec<_>, Vec<_>) = ranges
+            .into_iter()
+            .partition(|it| !count && sort.iter().all(|by| by.attribute == it.attribute));
         for range in &ranges {
             found = self.within(range, &found)?;
         }
         let count = if *count { self.count(&found)? } else { 0 };
         let (hits, more) = match sort {
             _ if limit == 0 => (Vec::new(), false),
-            Some(sort) => self.sorted(sort, found, deferred, after, limit.min(limits::PAGE))?,
-            None => self.unsorted(&found, after, limit)?,
+            Some(sort) => self.sorted(sort, found, &deferred, after, limit.min(limits::PAGE))?,
+            None => self.unsorted(&found, &deferred, after, limit)?,
         };
         Ok(QueryAnswer::Selected { hits, more, count })
     }
@@ -86,7 +91,7 @@ impl<'a> Selector<'a> {
     }
 
     fn new_set(&self, make: fn(DocId) -> DocSet) -> AnswerResult<DocSet> {
-        self.view.meter.spend(self.entities as usize / 8)?;
+        self.view.meter.spend(self.entities as usize / 64)?;
         Ok(make(self.entities))
     }
 
@@ -128,31 +133,42 @@ impl<'a> Selector<'a> {
     fn unsorted(
         &self,
         found: &DocSet,
+        ranges: &[ValueRange<'_>],
         after: Option<&Hit>,
         limit: u32,
     ) -> AnswerResult<(Vec<Hit>, bool)> {
-        let next = after.map_or(Ok(0), |hit| self.index.next_after(self.search, &hit.key))?;
+        let mut next = after.map_or(Ok(0), |hit| self.index.next_after(self.search, &hit.key))?;
         let mut page = HitPage::new(&self.search.key_scope, next, limit);
         let (mut keys, meter) = (KeyReader::new(&*self.index.engine), self.view.meter);
-        for entity in found.iter_from(next) {
-            if !page.offer(entity, keys.get_metered(entity, meter)?, meter)? {
-                return Ok((page.into_hits(), true));
+        let mut stretch = self.index.layout.zone_size() as DocId / STRETCHES_IN_A_ZONE;
+        while next < self.entities {
+            let mut part = self.new_set(DocSet::empty)?;
+            found
+                .iter_from(next)
+                .take_while(|it| *it < next + stretch)
+                .for_each(|it| part.insert(it));
+            let part = ranges.iter().try_fold(part, |part, range| self.within(range, &part))?;
+            for entity in part.iter_from(next) {
+                if !page.offer(entity, keys.get_metered(entity, meter)?, meter)? {
+                    return Ok((page.into_hits(), true));
+                }
             }
+            (next, stretch) = (next + stretch, stretch * STRETCH_GROWTH);
         }
         Ok((page.into_hits(), false))
     }
 
+    /// Only the sort's own attribute may have a range.
     fn sorted(
         &self,
         sort: &Sort,
         mut found: DocSet,
-        range: Option<ValueRange<'_>>,
+        ranges: &[ValueRange<'_>],
         after: Option<&Hit>,
         limit: u32,
     ) -> AnswerResult<(Vec<Hit>, bool)> {
-        let (any, keys) = (ValueRange::any(&sort.attribute), KeyReader::new(&*self.index.engine));
-        let wanted = (&self.search.key_scope, range.as_ref().unwrap_or(&any));
-        let mut top = TopHits::new(sort, wanted, after, limit, keys, self.view.meter);
+        let (any, range) = (ValueRange::any(&sort.attribute), ranges.first());
+        let mut top = TopHits::new(self, sort, range.unwrap_or(&any), after, limit);
         self.reader(self.ordered_column(&sort.attribute)?, &found).read_values(&mut top)?;
         if range.is_none() && !top.has_more() {
             found.remove_all(&self.within(&any, &found)?);

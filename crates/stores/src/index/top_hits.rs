@@ -1,23 +1,24 @@
 //! Builds one page of a sorted search from hits that come in any order, holding only that page.
 
 use std::collections::BTreeSet;
+use std::ops::Range;
 
 use meridian_model::query::{Hit, Sort, SortKey, SortRank};
-use meridian_model::{Key, KeyScope, limits};
+use meridian_model::{Key, limits};
 
 use super::column_reader::ValueSink;
 use super::key_page::KeyReader;
 use super::rows::DocId;
 use super::search::HIT_OVERHEAD;
-use super::select::ValueRange;
-use super::spans::Span;
+use super::select::{Selector, ValueRange};
+use super::spans::{KeyPrefix, Span};
 use crate::{AnswerResult, QueryMeter};
 
 type RankedHit = (SortRank<SortKey>, Key);
 
 pub(super) struct TopHits<'a> {
     sort: &'a Sort,
-    key_scope: &'a KeyScope,
+    selector: &'a Selector<'a>,
     range: &'a ValueRange<'a>,
     /// The page lies strictly between this and `cutoff`.
     after: Option<&'a Hit>,
@@ -40,21 +41,21 @@ fn unranked((rank, key): RankedHit) -> Hit {
 
 impl<'a> TopHits<'a> {
     pub(super) fn new(
+        selector: &'a Selector<'a>,
         sort: &'a Sort,
-        (key_scope, range): (&'a KeyScope, &'a ValueRange<'a>),
+        range: &'a ValueRange<'a>,
         after: Option<&'a Hit>,
         limit: u32,
-        keys: KeyReader<'a>,
-        meter: &'a QueryMeter,
     ) -> Self {
+        let (keys, meter) = (KeyReader::new(&*selector.index.engine), selector.view.meter);
         let (limit, (cutoff, best, bytes)) = (limit as usize, Default::default());
-        Self { sort, key_scope, range, after, cutoff, limit, best, bytes, keys, meter }
+        Self { sort, selector, range, after, cutoff, limit, best, bytes, keys, meter }
     }
 
     pub(super) fn offer(&mut self, entity: DocId, value: Option<&[u8]>) -> AnswerResult<()> {
         let key = self.keys.get_metered(entity, self.meter)?;
         let place = (self.sort.rank(value), &key);
-        if !self.key_scope.admits(&key)
+        if !self.selector.search.key_scope.admits(&key)
             || self.after.is_some_and(|after| place <= self.sort.place(after))
             || self.cutoff.as_ref().is_some_and(|cutoff| place >= self.sort.place(cutoff))
         {
@@ -103,7 +104,27 @@ impl ValueSink for TopHits<'_> {
         self.offer(entity, Some(value))
     }
 
-    fn urgency(&self, page: Span) -> u128 {
-        if self.sort.descending { !page.greatest } else { page.least }
+    fn urgency(&self, page: Span) -> KeyPrefix {
+        if self.sort.descending { page.greatest.reversed() } else { page.least }
+    }
+
+    /// A block whose values can at best tie with the cutoff needs a lesser key.
+    fn wants_block(&mut self, block: &Range<DocId>, page: Span) -> AnswerResult<bool> {
+        let Some(Hit { key, value: Some(SortKey(value)) }) = &self.cutoff else { return Ok(true) };
+        let best = if self.sort.descending { page.greatest } else { page.least };
+        let Selector { index, entities, .. } = self.selector;
+        if value.len() > KeyPrefix::BYTES || best != KeyPrefix::of(value) || block.end > *entities {
+            return Ok(true);
+        } else if let Some(least) = index.least_keys.get(block.start) {
+            return Ok(least < *key);
+        }
+        let keys = block.clone().map(|entity| self.keys.get_metered(entity, self.meter));
+        let least = keys
+            .collect::<AnswerResult<Vec<_>>>()?
+            .into_iter()
+            .min()
+            .expect("a block is not empty");
+        index.least_keys.note(block.start, least.clone());
+        Ok(least < *key)
     }
 }
