@@ -8,3 +8,17 @@
 
 One run of `testing/workloads/returns.toml` answers all three. The data needs 30 machines of 22 GiB in each region, and a repair needs spares.
 We take 36, as did the run that showed the storm.
+
+## The first try, on 5e3ffbec: no report
+
+The planner gave each region 3 hubs, 15 workers, and 18 machines for indexes and archives. A generator ran on each worker.
+One host took 2.4 of a worker's four cores, so its import was three times as slow. We began again, with the six worst hosts given only an index.
+
+**A load machine was taken away during the final reads, and the report went with it.** The others waited for it without end. Now they notice, and each reports its own share.
+So no answer was checked, and the following comes from the nodes' own counters.
+
+- **The workers were saturated.** Each had 0.2 to 0.6 of a core idle. On one, the node took 1.5 cores, its generator 0.6, the network's tunnel 1.1 and the host 0.6.
+  So 43% of plain writes were refused, and a read's median at the gateway was over 50 ms. Transactions went on, and 17.0 million committed or were declined. Fewer, busier workers leave no room for a generator.
+- **No return began a storm.** The merger changed leader six times in eight minutes, twice for a fault. Our script was late, so the hub's pause lasted 5 s and not 30.
+- **A hub's ordering thread was still about half busy,** and its certifier a fifth. Two fifths of the first is the kernel's, in sends and wake-ups.
+- **The destroyed worker was made good in 340 s,** with no operator. Its stripes had moved within 76 s. Seeding two key-value copies of 4 GB took the rest, the last 90 s of it with no load.

@@ -111,6 +111,13 @@ async fn cluster(dir: &Path) -> LocalCluster {
 
 /// Runs one benchmark for each of these lists of arguments, all sharing one run.
 fn share(workload: &str, machines: &[&[&str]]) -> Vec<(Option<i32>, Value)> {
+    start_shared(workload, machines).map(|(dir, bench)| finish(dir.path(), bench)).collect()
+}
+
+fn start_shared(
+    workload: &str,
+    machines: &[&[&str]],
+) -> impl Iterator<Item = (TempDir, Child)> + use<> {
     let dirs: Vec<TempDir> = machines.iter().map(|_| folder()).collect();
     let count = machines.len().to_string();
     let lead = [machines[0], &["--machines", &count, "--listen", "127.0.0.1:0"]].concat();
@@ -121,7 +128,26 @@ fn share(workload: &str, machines: &[&[&str]]) -> Vec<(Option<i32>, Value)> {
     for (dir, more) in dirs.iter().zip(machines).skip(1) {
         running.push(bench(dir.path(), workload, &[more, &join[..]].concat()));
     }
-    dirs.iter().zip(running).map(|(dir, bench)| finish(dir.path(), bench)).collect()
+    dirs.into_iter().zip(running)
+}
+
+#[tokio::test]
+async fn a_machine_that_loses_the_others_fails_but_reports_its_own_share() {
+    let dir = folder();
+    let _local = cluster(dir.path()).await;
+    let file = dir.path().join("cluster/cluster.toml");
+    let arguments = ["--cluster", file.to_str().unwrap()];
+    let mut running = start_shared(WORKLOAD, &[&arguments, &arguments]);
+    let ((dir, survivor), (_dir, mut lost)) = (running.next().unwrap(), running.next().unwrap());
+    let mut said = BufReader::new(lost.stderr.take().unwrap()).lines();
+    assert!(said.any(|line| line.unwrap().starts_with("offering the load")));
+    lost.kill().unwrap();
+    lost.wait().unwrap();
+
+    let (code, report) = finish(dir.path(), survivor);
+    assert_eq!((code, &report["answers_checked"]), (Some(1), &0.into()));
+    assert!(report["errors"].to_string().contains("only this machine's share"));
+    assert!(report["updates"]["offered_per_s"].as_f64() > Some(0.0));
 }
 
 #[tokio::test]

@@ -15,6 +15,7 @@ use std::time::{Duration, Instant};
 use meridian_model::codec;
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
+use socket2::{SockRef, TcpKeepalive};
 
 use crate::lock;
 use crate::record::CompressedBlock;
@@ -27,6 +28,8 @@ const JOIN_TIMEOUT: Duration = Duration::from_secs(300);
 const HELLO: Duration = Duration::from_secs(5);
 /// For the slowest machine to end a step, such as waiting for an import or a backlog.
 const STEP: Duration = Duration::from_secs(2 * 3_600);
+/// Between probes of a silent machine. The kernel gives up after several.
+const PROBE: Duration = Duration::from_secs(5);
 /// Times that a machine asks the first for the time. The quickest answer is believed.
 const CLOCK_SAMPLES: usize = 8;
 const POLL: Duration = Duration::from_millis(20);
@@ -109,6 +112,13 @@ impl Mesh {
 
     pub fn machines(&self) -> usize {
         self.links.len()
+    }
+
+    /// From now on, a machine that vanishes without closing its connections is noticed.
+    pub fn keep_alive(&self) -> io::Result<()> {
+        let probes = TcpKeepalive::new().with_time(PROBE).with_interval(PROBE);
+        let mut links = self.links.iter().flatten();
+        links.try_for_each(|link| SockRef::from(&link.socket).set_tcp_keepalive(&probes))
     }
 
     /// All-gather: sends `own` to every machine, and returns each machine's value, in order.

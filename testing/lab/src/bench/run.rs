@@ -106,7 +106,7 @@ pub async fn run(plan: RunPlan, options: BenchOptions) -> Result<BenchReport> {
         measured = run.measure(assignment, start_at) => measured,
         Err(error) = take_commands(local.clone()) => Err(error),
     };
-    let measured = measured.map_err(|error| {
+    let mut measured = measured.map_err(|error| {
         let crashes = local.iter().flat_map(|local| local.crashes());
         crashes.fold(error, anyhow::Error::context)
     })?;
@@ -118,7 +118,11 @@ pub async fn run(plan: RunPlan, options: BenchOptions) -> Result<BenchReport> {
     RunStage::announce("checking every answer");
     let folder = dir.path().to_owned();
     let checking = tokio::task::spawn_blocking(move || {
-        let checked = check(&plan, &cluster, &measured, sample, &team.mesh, &folder, keep)?;
+        let checked = check(&plan, &cluster, &measured, sample, &team.mesh, &folder, keep);
+        let checked = checked.unwrap_or_else(|error| {
+            measured.errors.push(format!("{error:#}"));
+            meridian_checker::CheckReport::default()
+        });
         let mut report = BenchReport::new(&plan, &cluster, measured, checked, sample);
         report.notes.extend(is_in_memory.then(|| IN_MEMORY.into()));
         report.notes.extend(has_changed.then(|| CHANGED.into()));

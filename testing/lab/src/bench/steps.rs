@@ -55,7 +55,8 @@ struct MachineResults {
 
 impl BenchRun<'_> {
     /// Once the load has run, trouble with the cluster no longer ends the run: it is listed in the
-    /// report, and the record is still checked.
+    /// report, and the record is still checked. Nor does the loss of a load machine, after which
+    /// each of the others has only its own figures.
     pub(crate) async fn measure(
         &self,
         assignment: ClientAssignment,
@@ -91,10 +92,12 @@ impl BenchRun<'_> {
             watching
         )?;
 
+        team.mesh.keep_alive()?;
         let mut outcome = self.settle(generator).await?;
-        let samples = sampler.stop(team.once(async { Ok(began.elapsed()) }).await??).await;
+        let settled = team.once(async { Ok(began.elapsed()) }).await.flatten();
+        let samples = sampler.stop(settled.unwrap_or_else(|_| began.elapsed())).await;
         if outcome.is_ok() {
-            outcome = self.close(imported, &mut subscribers).await?;
+            outcome = self.close(imported, &mut subscribers).await;
         }
         if let Some(subscribers) = subscribers {
             subscribers.abandon().await;
@@ -137,14 +140,15 @@ impl BenchRun<'_> {
         Subscribers::start(filters, after, self.plan, self.team, &self.stats, factory).await
     }
 
-    /// Lets the cluster catch up, and the unknown outcomes be settled. Here and in
-    /// [`close`](Self::close), the outer error is the team's and the inner one the cluster's.
+    /// Lets the cluster catch up, and the unknown outcomes be settled. The outer error is this
+    /// machine's own, and ends its run.
     async fn settle(&self, generator: LoadGenerator) -> Result<Result<()>> {
         let stage = RunStage::announce("waiting for the cluster to catch up");
-        let outcome = self.team.once(self.catch_up(&stage)).await?;
+        let catch_up = async || self.team.once(self.catch_up(&stage)).await.flatten();
+        let outcome = catch_up().await;
         self.stats.give_up_after(if outcome.is_ok() { SETTLING } else { Duration::ZERO });
         generator.finish().await?;
-        if outcome.is_ok() { self.team.once(self.catch_up(&stage)).await } else { Ok(outcome) }
+        Ok(if outcome.is_ok() { catch_up().await } else { outcome })
     }
 
     async fn catch_up(&self, stage: &RunStage) -> Result<()> {
@@ -165,23 +169,16 @@ impl BenchRun<'_> {
         }
     }
 
-    async fn close(
-        &self,
-        imported: Position,
-        subscribers: &mut Option<Subscribers>,
-    ) -> Result<Result<()>> {
+    async fn close(&self, imported: Position, subscribers: &mut Option<Subscribers>) -> Result<()> {
         RunStage::announce("reading back the final state, and comparing the stores");
         let end = self.team.once(async {
             let callers = self.inspectors().await?;
             final_reads::position(&callers[0]).await.context("finding the log's end")
         });
-        let read = match end.await? {
-            Ok(end) => self.read_back(imported, end, subscribers).await,
-            Err(error) => return Ok(Err(error)),
-        };
+        let read = self.read_back(imported, end.await??, subscribers).await;
         let verified =
             self.team.once(async { final_reads::verify(&self.inspectors().await?[0]).await });
-        Ok(read.and(verified.await?))
+        read.and(verified.await?)
     }
 
     async fn read_back(
@@ -216,7 +213,12 @@ impl BenchRun<'_> {
     /// The parts are decoded one at a time, since a histogram is far larger than its encoding.
     async fn add_up(&self, own: &MachineResults) -> Result<Measured> {
         let (mut sum, mut partial_samples) = (Measured::default(), Vec::new());
-        for part in self.team.gather(codec::encode(own)).await? {
+        let own = codec::encode(own);
+        let parts = self.team.gather(own.clone()).await.unwrap_or_else(|error| {
+            sum.errors.push(format!("these figures are only this machine's share: {error}"));
+            vec![own]
+        });
+        for part in parts {
             let mut part: MachineResults = codec::decode(&part)?;
             sum.tally.add(&part.tally);
             sum.acks.extend(part.acks);
