@@ -16,7 +16,8 @@ const STORES = [['index', 'Index', index], ['archive', 'Archive', archive], ['st
 /** Counts look-ups, so that a slow answer cannot replace a later one's. */
 let lookups = 0;
 
-export async function inspect(entity, snapshot, attributes) {
+export async function inspect(entity, snapshot, { attributes, regions, served_by }) {
+  const home = regions.find(({ nodes }) => nodes.some(({ name }) => name === served_by));
   const lookup = ++lookups;
   const display = (...children) => lookup === lookups && show('entity', children);
   display(h('p.empty', 'Asking…'));
@@ -33,9 +34,11 @@ export async function inspect(entity, snapshot, attributes) {
     view('kv', 'Key-value', keyValue(subject)),
     STORES.map(([kind, name], nth) => view(kind, name, answers[nth]))));
   draw();
-  await Promise.all(STORES.map(async ([, , ask], nth) => {
+  await Promise.all(STORES.map(async ([kind, , ask], nth) => {
     const failure = (error) => ({ tone: 'warn', verdict: 'no answer', body: h('p.note', error.message) });
-    answers[nth] = await ask(subject).catch(failure);
+    const isHeld = home.stages[kind].trouble === 'held';
+    const note = isHeld && h('p.note', `A copy in ${home.name} is held back, so another may have answered.`);
+    answers[nth] = await ask(subject).then((answer) => ({ ...answer, body: [note, answer.body] }), failure);
     draw();
   }));
 }
@@ -51,7 +54,7 @@ function keyValue({ entity, at, state }) {
     verdict: `at ${exactly(at)}`,
     body: values.length > 0
       ? [h('p.note', `${entity} has ${counted(values.length, 'attribute')}`), list(values)]
-      : h('p.note', `${entity} does not exist at this position.`),
+      : h('p.note', `“${entity}” does not exist at this position.`),
   };
 }
 
@@ -78,12 +81,18 @@ async function archive({ entity, at, state }) {
   const { items, isWhole } = await pages('v1/history', { entity, at }, 'changes');
   if (items.length === 0) return unasked('It has never been written.');
   const isImported = items[0].position === 1 && await wasImported(entity);
-  const changes = h('ol.changes', items.slice(-SHOWN_CHANGES).reverse().map(({ position, time, origin, set, remove, forgotten }) =>
+  const rows = items.toReversed().map(({ position, time, origin, set, remove, forgotten }) =>
     h('li',
       h('button.link', { 'data-entity': entity, 'data-at': position, title: 'See it as it was then' },
         exactly(position)),
-      h('span', [position === 1 && isImported && 'imported', forgotten && 'history through here is past the retention', remove && 'removed', ...Object.keys(set ?? {})].filter(Boolean).join(', ')),
-      time && h('time', { datetime: time, title: time }, `${shortly(time)}, from ${origin}`))));
+      h('span', [position === 1 && isImported && 'imported', forgotten && 'history through here is past the retention', remove && 'removed'].filter(Boolean).join(', ')),
+      list(Object.entries(set ?? {})),
+      time && h('time', { datetime: time, title: time }, `${shortly(time)}, from ${origin}`)));
+  const older = rows.splice(SHOWN_CHANGES);
+  const changes = [
+    h('ol.changes', rows),
+    older.length > 0 && h('details', h('summary', counted(older.length, 'older change')), h('ol.changes', older)),
+  ];
   if (!isWhole) return unasked(`Only its first ${counted(items.length, 'change')} were fetched`, changes);
 
   const replayed = new Map();

@@ -6,8 +6,11 @@ import { counted, h, show, sum } from './dom.js';
 import { inspect } from './entity.js';
 import { showFindings, showHops, showHottest, showMoves, showRebuilds, showUpgrade } from './panels.js';
 import { showDemo, showPath } from './path.js';
+import { search, showMore, showSearchFields } from './search.js';
 
 const POLL_MS = 1_000;
+/** A node that takes this long over an overview may have stopped. */
+const STALE_MS = 2_500;
 /** The demo's traffic keeps changing this one. */
 const DEMO_ENTITY = 'shipment/10000';
 
@@ -16,22 +19,28 @@ const main = document.querySelector('main');
 const lookup = element('lookup');
 
 let overview = null;
+/** The position that was last clicked in a history. It says nothing of another entity. */
+let pickedPosition;
 /** Whether a fault is being injected or healed, and why the last such request failed. */
 const faultRequest = { isBusy: false, error: null };
 
 async function refresh() {
+  const overdue = setTimeout(() => loseContact(new Error('it is silent')), STALE_MS);
   let fresh;
   try {
     fresh = await call('admin/overview');
   } catch (error) {
     return error instanceof Refusal && error.isDenial ? askForToken(error) : loseContact(error);
+  } finally {
+    clearTimeout(overdue);
   }
+  if (main.classList.contains('stale')) faultRequest.error = null;
   const isFirst = overview === null;
   overview = fresh;
   main.hidden = false;
   main.classList.remove('stale');
   element('lost').hidden = true;
-  for (const showPart of [showServedBy, showFindings, showMoves, showRebuilds, showUpgrade, showHops, showHottest, record]) showPart(overview);
+  for (const showPart of [showServedBy, showFindings, showMoves, showRebuilds, showUpgrade, showHops, showHottest, showSearchFields, record]) showPart(overview);
   showControls();
   if (isFirst && overview.faults) lookUp(DEMO_ENTITY);
 }
@@ -87,17 +96,19 @@ function lookUp(entity, at = '') {
   lookup.elements.at.value = at;
   const digits = at.replaceAll(',', '').trim();
   const snapshot = /^\d*$/.test(digits) ? { at: digits ? Number(digits) : undefined } : { at_time: at.trim() };
-  inspect(entity, snapshot, overview.attributes);
+  inspect(entity, snapshot, overview);
 }
 
 document.addEventListener('click', ({ target }) => {
-  const { fault, target: aim, heal, entity, at, signOut } = target.closest('button')?.dataset ?? {};
+  const { fault, target: aim, heal, entity, at, more, signOut } = target.closest('button')?.dataset ?? {};
   if (fault !== undefined) setFault({ fault: { kind: fault, target: aim } });
   if (heal !== undefined) setFault({ fault: null });
   if (entity !== undefined) {
     lookUp(entity, at);
+    pickedPosition = at;
     element('inspector').scrollIntoView({ block: 'nearest' });
   }
+  if (more !== undefined) showMore();
   if (signOut !== undefined) {
     forgetToken();
     location.reload();
@@ -107,6 +118,15 @@ document.addEventListener('click', ({ target }) => {
 lookup.addEventListener('submit', (event) => {
   event.preventDefault();
   lookUp(lookup.elements.entity.value, lookup.elements.at.value);
+});
+
+lookup.elements.entity.addEventListener('input', () => {
+  if (lookup.elements.at.value === pickedPosition) lookup.elements.at.value = '';
+});
+
+element('search').addEventListener('submit', (event) => {
+  event.preventDefault();
+  search(event.target);
 });
 
 element('sign-in').addEventListener('submit', (event) => {

@@ -22,6 +22,8 @@ const HEALTH = {
   null: ['bad', 'Unreachable'],
 };
 
+const NO_QUORUM = ['bad', 'No quorum'];
+
 const TROUBLES = {
   forked: 'forked log',
   old_copies: 'old disks',
@@ -49,7 +51,7 @@ export function showPath(overview, isBusy) {
 
 function row(overview, region, index, isBusy) {
   const { gateway, stripe, hub } = region.stages;
-  const [tone, health] = HEALTH[region.health];
+  const [tone, health] = region.health !== null && 2 * hub.unreachable > hub.roles ? NO_QUORUM : HEALTH[region.health];
   const isLinked = region.health === 'open' || region.health === 'behind';
   const logging = (region.calls.write ?? 0) + (region.calls.transact ?? 0) > 0;
   const applying = isLinked && overview.entries_per_s > 0;

@@ -141,6 +141,76 @@ def test_an_entity_is_shown_at_a_time_and_as_it_was_imported(busy, page):
     expect(page.locator("[data-view=archive] .pill")).to_have_text("agrees")
 
 
+def test_hits_come_in_pages_and_lead_to_a_history_with_every_value(busy, page):
+    client, markup = busy.client("east"), "<img src=x onerror=alert(1)>"
+    keys = [f"<i>crate</i>/{n}" for n in range(60)]
+    settled(client, lambda: client.write_if([], [update(it).set(carrier="00123") for it in keys]))
+    settled(client, lambda: client.write(update("crate/number").set(carrier=123)))
+    for n in range(8):
+        last = settled(client, lambda n=n: client.write(update(keys[0]).set(note=f"{markup}{n}")))
+    visit(page, busy.url("east-1"))
+
+    def finds(value, summary):
+        page.get_by_label("Search by carrier").fill(value)
+        page.get_by_role("button", name="Search").click()
+        expect(page.locator("#hits")).not_to_contain_text("Asking")
+        return page.locator("#hits").inner_text().startswith(summary)
+
+    hits = page.locator(".hits button")
+    eventually("the number is indexed", lambda: finds("123", "1 hit "))
+    expect(hits).to_have_text(["crate/number"])
+    assert finds('"123"', "0 hits")
+    assert finds("00123", "The first 50 hits")
+    page.get_by_role("button", name="More").click()
+    expect(hits).to_have_count(60)
+    assert sorted(hits.all_inner_texts()) == sorted(keys)
+
+    page.get_by_role("button", name=keys[0], exact=True).click()
+    expect(page.locator("[data-view=kv]")).to_contain_text(f"{keys[0]} has")
+    look_up(page, keys[0], last)
+    page.get_by_text("3 older changes").click()
+    values = page.locator("[data-view=archive] dd:visible")
+    expect(values).to_have_text([*(f"{markup}{n}" for n in reversed(range(8))), "00123"])
+
+
+def test_another_key_is_looked_up_as_it_is_now_and_a_missing_one_is_quoted(busy, page):
+    visit(page, busy.url("east-1"))
+    page.locator("[data-view=archive] button").first.click()
+    expect(page.get_by_label("Position")).not_to_have_value("")
+    page.get_by_label("Entity").fill("shipment/3 ")
+    expect(page.get_by_label("Position")).to_have_value("")
+    page.get_by_role("button", name="Look up").click()
+    expect(page.locator("[data-view=kv]")).to_contain_text("“shipment/3 ” does not exist")
+
+
+def test_a_region_with_two_hubs_down_has_no_quorum_and_a_held_copy_is_named(busy, page):
+    visit(page, busy.url("east-1"))
+    for fault in [("kill", "west-1"), ("kill", "west-2"), ("lag", "east/archive")]:
+        busy.run("fault", *fault)
+    expect(page.locator("[data-region=west] .pill.bad")).to_have_text("No quorum")
+    expect(stage(page, "east", "archive")).to_contain_text("held back")
+    look_up(page, "shipment/7")
+    expect(page.locator("[data-view=archive]")).to_contain_text("A copy in east is held back")
+    heal(page)
+
+
+def test_a_silent_node_is_not_called_healthy_and_its_errors_go_when_it_returns(busy, page):
+    visit(page, busy.url("east-1"))
+    page.route("**/admin/faults", lambda route: route.abort())
+    page.route("**/admin/overview", lambda route: None)
+    expect(page.locator("#lost")).to_contain_text("it is silent")
+    pull(page, "west", "Cut off")
+    expect(page.locator("#demo")).to_contain_text("Failed to fetch")
+    page.unroute_all(behavior="ignoreErrors")
+    expect(page.locator("#demo")).to_contain_text("A demo")
+
+
+def test_the_path_fits_a_narrow_window(busy, page):
+    page.set_viewport_size({"width": 1024, "height": 768})
+    visit(page, busy.url("east-1"))
+    assert page.locator(".scroll:has(#path)").evaluate("it => it.scrollWidth <= it.clientWidth")
+
+
 def test_a_thousand_nodes_fit_and_regions_out_of_sight_are_said_to_be(busy, page):
     def enlarge(route):
         overview = route.fetch().json() | {"faults": None, "sweep_s": 27}

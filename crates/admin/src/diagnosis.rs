@@ -363,7 +363,7 @@ impl Cause {
             ),
             Self::Held => remedy(
                 "A store is being held back on {who}",
-                "Other copies answer for it. `meridian heal` resumes it from its exact position.",
+                "Its calls fail unless another copy is running. `meridian heal` resumes it from its exact position.",
                 "a-store-is-behind",
             ),
             Self::Recovering => remedy(

@@ -19,7 +19,7 @@ macro_rules! part {
 }
 
 /// Each one's path, content type and text.
-const FILES: [(&str, &str, &str); 10] = [
+const FILES: [(&str, &str, &str); 11] = [
     ("/", "text/html; charset=utf-8", include_str!("../../console/index.html")),
     part!("icon.svg", "image/svg+xml"),
     part!("style.css", "text/css; charset=utf-8"),
@@ -30,6 +30,7 @@ const FILES: [(&str, &str, &str); 10] = [
     part!("main.js", SCRIPT),
     part!("panels.js", SCRIPT),
     part!("path.js", SCRIPT),
+    part!("search.js", SCRIPT),
 ];
 
 pub(crate) fn routes() -> Router {
