@@ -25,8 +25,8 @@ const REDIAL_DELAY: Duration = Duration::from_millis(30);
 const MAX_DOUBLINGS: u32 = 4;
 /// A link that served for this long before it fell silent suggests a fault, and not overload.
 const STABLE_AGE: Duration = Duration::from_secs(10);
-/// A link is not left for a refusal until it is this old, or a refusing region would have all
-/// its clients reconnecting without pause.
+/// A link that was opened because of a refusal is not left for another until it is this old, or a
+/// refusing region would have all its clients reconnecting without pause.
 const MIN_LINK_AGE: Duration = Duration::from_secs(1);
 /// The pause before a preferred gateway is tried again, since it may have been left for refusing.
 /// It doubles each time that the gateway stalls within this long of the client's return.
@@ -45,6 +45,8 @@ struct RegionRoute {
     current: usize,
     /// With the time at which it was opened.
     link: Option<(GatewayLink, Instant)>,
+    /// The gateway that was taken when one was last left for refusing, and when.
+    refuge: Option<(usize, Instant)>,
     /// Whether the first gateway is to be used whenever it answers.
     prefers_first: bool,
     /// While another gateway is in use, a link that is trying the preferred one.
@@ -71,6 +73,7 @@ impl RegionRoutes {
             gateways,
             access: access.clone(),
             link: None,
+            refuge: None,
             failures: 0,
             silences: 0,
             discovery: Discovery::default(),
@@ -128,11 +131,15 @@ impl RegionRoutes {
             return false;
         };
         match &route.link {
-            Some((current, opened)) if current.is(link) => {
+            Some((current, _)) if current.is(link) => {
                 let has_another = route.gateways.len() > 1 || is_misdirected;
-                let leave = has_another && opened.elapsed() >= MIN_LINK_AGE;
+                let is_new = |(gateway, since): (usize, Instant)| {
+                    gateway == route.current && since.elapsed() < MIN_LINK_AGE
+                };
+                let leave = has_another && !route.refuge.is_some_and(is_new);
                 if leave {
                     route.move_on();
+                    route.refuge = Some((route.current, Instant::now()));
                 }
                 leave
             }

@@ -159,6 +159,16 @@ async fn a_cut_off_region_refuses_a_write_and_passes_on_a_transaction() {
     assert_eq!(region(cluster.state().calls.last().unwrap().0), Region(1));
 }
 
+/// The refusal outlasts the call's timeout, so only another gateway can take the write.
+#[tokio::test]
+async fn a_gateway_that_is_stopping_is_left_however_lately_it_was_dialled() {
+    let cluster = TestCluster::start().await;
+    cluster.set([0], refusing(Code::Unavailable, 60_000));
+    let config = Config::for_cluster(&cluster.file, Region(0)).prefer(cluster.address(0));
+    Client::new(config.timeout(LONG)).write(update("e").set("n", 1)).await.unwrap();
+    assert_eq!(cluster.state().calls.last().unwrap().0, 1);
+}
+
 #[tokio::test]
 async fn overload_is_waited_out_at_the_gateway_that_refused() {
     let (cluster, client) = start().await;
