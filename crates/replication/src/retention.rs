@@ -62,21 +62,34 @@ impl Retention {
 
     /// How far a log that starts after `base` can be trimmed without leaving anybody behind.
     pub fn unneeded(&self, now: Instant, base: FoldNumber) -> FoldNumber {
-        self.least_done(|reader| reader.done >= base || reader.is_present(now))
+        self.unneeded_except(now, base, |_, _| false)
+    }
+
+    /// The same, but for those that `can_skip`, given when they were last heard from.
+    pub fn unneeded_except(
+        &self,
+        now: Instant,
+        base: FoldNumber,
+        can_skip: impl Fn(Peer, Option<Instant>) -> bool,
+    ) -> FoldNumber {
+        self.least_done(|peer, reader| {
+            (reader.done >= base || reader.is_present(now)) && !can_skip(peer, reader.heard)
+        })
     }
 
     /// The same, for only the readers that are following it now.
     pub fn unneeded_by_present(&self, now: Instant, base: FoldNumber) -> FoldNumber {
-        self.least_done(|reader| reader.done >= base && reader.is_present(now))
+        self.least_done(|_, reader| reader.done >= base && reader.is_present(now))
     }
 
     /// How far it can be trimmed if the readers that have not reached `least` are left behind.
     pub fn expendable(&self, least: FoldNumber) -> FoldNumber {
-        self.least_done(|reader| reader.done >= least)
+        self.least_done(|_, reader| reader.done >= least)
     }
 
-    fn least_done(&self, counts: impl Fn(&&ReaderProgress) -> bool) -> FoldNumber {
-        let done = self.readers.values().filter(counts).map(|reader| reader.done);
+    fn least_done(&self, counts: impl Fn(Peer, &ReaderProgress) -> bool) -> FoldNumber {
+        let done =
+            self.readers.iter().filter(|(peer, it)| counts(**peer, it)).map(|(_, it)| it.done);
         done.min().unwrap_or(FoldNumber(u64::MAX))
     }
 }

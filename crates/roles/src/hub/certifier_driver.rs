@@ -162,6 +162,11 @@ impl CertifierDriver {
         self.head().fold + self.staged.len() as u64
     }
 
+    /// False from a rebase until the next fold is staged.
+    fn knows_layout(&self) -> bool {
+        Index::from(self.last_staged()) > self.tape.base()
+    }
+
     fn staged_layout(&self) -> &FoldLayout {
         self.staged.back().unwrap_or(&self.layout)
     }
@@ -408,9 +413,11 @@ impl CertifierDriver {
     }
 
     /// The next copy, once this lane holds its batches. A region announces a position only when it
-    /// has the data, so that it can serve that snapshot even if it is cut off the next moment.
+    /// has the data, so that it can serve that snapshot even if it is cut off the next moment. After a
+    /// rebase, that takes in the data of every fold that was skipped.
     fn next_copy(&self, lane: &LaneView) -> Option<(FoldLayout, Watermark)> {
-        let record = self.copies.front()?;
+        let has_skipped_data = || lane.have_fed(self.tape.base().into());
+        let record = self.copies.front().filter(|_| self.knows_layout() || has_skipped_data())?;
         let (layout, horizon): (FoldLayout, _) = codec::decode_prefix(record)
             .expect("a verdict batch starts with its layout and horizon");
         let is_held = layout.runs.iter().all(|run| lane.can_serve(run.origin, &run.growth));
@@ -429,8 +436,7 @@ impl CertifierDriver {
             self.window.extend(fold, &layout);
             // It will soon be certifying again. With a gap in its filter it would ask every screen
             // about each fold, and so stay behind.
-            let knows_layout = Index::from(self.last_staged()) > self.tape.base();
-            let is_near = knows_layout && !self.is_far_behind();
+            let is_near = self.knows_layout() && !self.is_far_behind();
             let own = is_near.then(|| folds.committed().get(fold)).flatten();
             let proposals = own.and_then(|own| lay_out(self.staged_layout(), &own, blocks));
             match proposals.filter(|proposals| proposals.layout == layout) {

@@ -1,6 +1,9 @@
 //! A hub's checkpoints, and the trimming of its tapes behind them.
+//!
+//! No hub needs old verdicts: a checkpoint and the last window stand for them all. So the log is not
+//! kept for a hub that has been away for long. See journal/rejoin-from-a-checkpoint.md.
 
-use meridian_model::{FoldNumber, Instant};
+use meridian_model::{FoldNumber, Instant, Peer};
 use meridian_protocol::planted::Bug;
 use meridian_protocol::records::{self, FoldLayout};
 use meridian_protocol::{DiskPressure, Effect, Message, SendTo};
@@ -8,6 +11,11 @@ use meridian_replication::RaftGroup;
 
 use super::{Hub, VerdictStage, hubs, replicas_of};
 use crate::{LogRole, RoleBudget, neighbours};
+
+/// A hub that is silent for this many checkpoints' intervals will be sent a checkpoint instead of the
+/// log, if the verdict batches are this many times that checkpoint's size.
+const ABSENT_INTERVALS: u32 = 6;
+const LEAST_SAVING: usize = 4;
 
 impl LogRole for Hub {
     fn log_bytes(&self) -> u64 {
@@ -63,9 +71,20 @@ impl Hub {
         let through = if self.low_on_disk || self.log_bytes() > self.budget.retain_bytes {
             self.retention.expendable(base.next()).min(passed_on.max(second_hand))
         } else {
-            self.retention.unneeded(now, base).min(passed_on)
+            self.unneeded(now, base).min(passed_on)
         };
         self.trim(through.min(horizon));
+    }
+
+    fn unneeded(&self, now: Instant, base: FoldNumber) -> FoldNumber {
+        let least = self.budget.tail_bytes.max(LEAST_SAVING * self.certifier.checkpoint_bytes());
+        let is_worth_skipping = self.certifier.tape.bytes() > least as u64;
+        self.retention.unneeded_except(now, base, |reader, heard| {
+            is_worth_skipping
+                && matches!(reader, Peer::Hub { .. })
+                && now - heard.unwrap_or(self.started)
+                    >= ABSENT_INTERVALS * self.budget.checkpoint_every
+        })
     }
 
     /// How far the verdict batches would outlive this hub's copy: a majority of each local stripe

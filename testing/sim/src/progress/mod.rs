@@ -6,6 +6,7 @@
 mod backlogs;
 mod bursts;
 mod congestion;
+mod long_cuts;
 mod rebuilds;
 mod recovery;
 mod replays;
