@@ -80,9 +80,14 @@ async fn transfer_leadership(admin: &Admin) {
     let mut led = leaders(admin).await;
     led.retain(|(member, _), leader| *leader == Some(*member));
     let groups = led.len();
-    for peer in admin.layout().inboxes.keys() {
-        admin.command(*peer, AdminCommand::StepDown);
-    }
+    let step_down = || {
+        admin
+            .layout()
+            .inboxes
+            .keys()
+            .for_each(|peer| _ = admin.command(*peer, AdminCommand::StepDown))
+    };
+    step_down();
     let transferred = async {
         // A leader steps down when its successor starts to campaign, so also wait for a new leader
         // to be known.
@@ -91,6 +96,8 @@ async fn transfer_leadership(admin: &Admin) {
         };
         while leaders(admin).await.iter().any(is_pending) {
             sleep(POLL).await;
+            // No member may have been fit to take over, or the one that was asked may have stalled.
+            step_down();
         }
     };
     if timeout(HANDOVER_TIMEOUT, transferred).await.is_err() {
