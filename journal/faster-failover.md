@@ -46,7 +46,21 @@ One run of `meridian bench testing/workloads/failover.toml --scale 0.1 --data-sc
 | key-value copy | 275 | 328 | **202** |
 | gateway | 268 | 302 | **739** |
 
-A return after 30 s cost 152 ms for a paused hub, and **273** for a killed worker, where the aim is 200. The misses were not traced.
+A return after 30 s cost 152 ms for a paused hub, and **273** for a killed worker, where the aim is 200.
+
+The two long stops were just over and under a second, which is how old a client's link had to be before it was left for a refusal. A client that had just gone back to its gateway, or moved there from a stalled one, stayed
+and was refused. Now only a link that was itself opened for a refusal must age. A stopping node also keeps asking to hand over, where it asked once. The same run, with those changes and
+[the hub's stages](a-hub-in-stages.md), which were not measured apart:
+
+| node | killed | paused | stopped |
+|---|---|---|---|
+| merger's leader | 250 | 319 | 133 |
+| sequencer's leader | 176 | 309 | 103 |
+| stripe's leader | 267 | 346 | 170 |
+| key-value copy | 133 | 119 | 105 |
+| gateway | 260 | 119 | 112 |
+
+The returns after 30 s cost 110 and 113 ms. Why the worker's had cost 273 was not traced.
 
 With every node frozen for 2% of the time, 10 to 50 ms at once, 40 s of the peak had a cold p99 of 95 / 96 / 137 ms. That is the floor + 57, where the aim is + 50. There was no election after the cluster's start.
 A run of 20 s with no fault at all had a p99 of 306 to 383 ms and 23,823 refusals, also with no election. That was not traced either.
