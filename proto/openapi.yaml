@@ -403,7 +403,7 @@ components:
       type: object
       properties:
         bookmark: {$ref: "#/components/schemas/Bookmark"}
-        timeout_ms: {type: integer, minimum: 1, default: 5000, description: More than 120000 counts as that.}
+        timeout_ms: {type: integer, minimum: 1, description: The default is 5000. More than 120000 counts as that.}
     Query:
       type: object
       description: The snapshot is a recent one, unless one of these three is given.
@@ -420,7 +420,7 @@ components:
       type: object
       allOf: [{$ref: "#/components/schemas/Query"}]
       properties:
-        limit: {type: integer, minimum: 0, maximum: 10000, default: 100, description: Only a search with `count` may give 0.}
+        limit: {type: integer, minimum: 0, maximum: 10000, description: The default is 100. Only a search with `count` may give 0.}
         page: {type: string, description: The last answer's `next_page`. All pages are from one position. It is `invalid` with another question or another snapshot.}
 
     WriteRequest:
@@ -453,8 +453,7 @@ components:
         id: {$ref: "#/components/schemas/Id"}
     Ack:
       enum: [global, regional]
-      default: global
-      description: A regional ack works in a cut-off region, but is lost if that is destroyed before it rejoins.
+      description: The default is `global`. A regional ack works in a cut-off region, but is lost if that is destroyed before it rejoins.
     TransactRequest:
       type: object
       allOf: [{$ref: "#/components/schemas/Request"}]

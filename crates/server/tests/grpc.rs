@@ -74,8 +74,26 @@ async fn unary_calls_answer_or_carry_a_typed_error() {
     cluster.set([3], GatewayBehaviour::Healthy);
     let status = client.write(v1::WriteRequest { ack: 9, ..write("a", 1) }).await.unwrap_err();
     assert_eq!(status.code(), tonic::Code::InvalidArgument);
-    client.write(write("a", MESSAGE_BYTES)).await.unwrap_err();
+    let status = client.write(write("a", MESSAGE_BYTES)).await.unwrap_err();
+    assert_eq!(error_from_status(&status).code, Code::Invalid);
     assert_eq!(cluster.log().await.len(), 1);
+}
+
+#[tokio::test]
+async fn a_deadline_shortens_a_timeout_and_never_lengthens_it() {
+    let cluster = TestCluster::start().await;
+    let mut client = connect(&cluster).await;
+    for (timeout_ms, given_ms) in [(120_000, 59_800), (30_000, 30_000), (0, 5_000)] {
+        cluster.set([3], GatewayBehaviour::Slow);
+        let mut request = tonic::Request::new(v1::ReadRequest { timeout_ms, ..read("a") });
+        request.set_timeout(Duration::from_secs(60));
+        let (answer, ()) = tokio::join!(client.read(request), async {
+            cluster.until(|state| !state.held.is_empty()).await;
+            assert_eq!(cluster.state().held[0].request.timeout.as_millis(), given_ms);
+            cluster.release();
+        });
+        answer.unwrap();
+    }
 }
 
 #[tokio::test]

@@ -24,6 +24,8 @@ pub mod v1 {
     tonic::include_proto!("meridian.v1");
 }
 
+/// The `.proto` files, as an encoded `FileDescriptorSet`.
+pub const DESCRIPTORS: &[u8] = tonic::include_file_descriptor_set!("descriptors");
 /// The first part of the path of every gRPC call.
 pub const SERVICE_NAME: &str = "meridian.v1.Meridian";
 /// The largest message to a gateway: the largest request, and as much again for its encoding.

@@ -43,10 +43,14 @@ impl SecuredCluster {
     }
 
     async fn grpc(&self, method: &str, token: Option<&Token>, body: &[u8]) -> Response<Incoming> {
+        self.grpc_at(&format!("meridian.v1.Meridian/{method}"), token, body).await
+    }
+
+    async fn grpc_at(&self, path: &str, token: Option<&Token>, body: &[u8]) -> Response<Incoming> {
         let handshake = http2::handshake(TokioExecutor::new(), self.connect().await);
         let (mut sender, connection) = handshake.await.unwrap();
         tokio::spawn(connection);
-        let route = format!("POST https://{}/meridian.v1.Meridian/{method}", self.address());
+        let route = format!("POST https://{}/{path}", self.address());
         let mut request = request(&route, token, body);
         request.headers_mut().insert("content-type", "application/grpc".parse().unwrap());
         sender.send_request(request).await.unwrap()
@@ -134,6 +138,23 @@ async fn every_endpoint_needs_a_valid_token_and_no_log_shows_one() {
     let key = fs::read_to_string(secured.secrets.node("east-1")).unwrap()[30..90].to_owned();
     let log = fs::read_to_string(secured.dir.path().join("east-1.log")).unwrap();
     assert!(log.contains("serves clients") && shown.chain([key]).all(|it| !log.contains(&it)));
+}
+
+#[tokio::test]
+async fn health_needs_no_token_and_reflection_takes_any() {
+    let secured = SecuredCluster::start().await;
+    let status = async |path: &str, token| {
+        whole(secured.grpc_at(path, token, &EMPTY).await).await.1.unwrap()
+    };
+    assert_eq!(status("grpc.health.v1.Health/Check", None).await, "0");
+    let user = secured.token("user --read=a");
+    let list_services = [0, 0, 0, 0, 2, 7 << 3 | 2, 0];
+    for version in ["v1", "v1alpha"] {
+        let path = format!("grpc.reflection.{version}.ServerReflection/ServerReflectionInfo");
+        assert_eq!(status(&path, None).await, GRPC_UNAUTHENTICATED);
+        let listed = secured.grpc_at(&path, Some(&user.token), &list_services).await;
+        assert!(whole(listed).await.0.contains("meridian.v1.Meridian"));
+    }
 }
 
 #[tokio::test]

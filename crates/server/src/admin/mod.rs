@@ -19,6 +19,7 @@ use axum::response::IntoResponse;
 use axum::routing::{get, post};
 use axum::{Json, Router};
 use bytes::Bytes;
+use futures_util::FutureExt;
 use futures_util::future::join_all;
 use meridian_model::cluster::RoleName;
 use meridian_model::{Cluster, Edition, Editions, Peer};
@@ -29,7 +30,7 @@ use tokio::sync::oneshot;
 
 use self::probes::ProbeAnswer;
 use self::single_flight::SingleFlight;
-use crate::front::FrontEnd;
+use crate::front::{FrontEnd, health_routes};
 use crate::inbox::InboxItem;
 use crate::lock;
 use crate::metrics::Metrics;
@@ -105,6 +106,8 @@ impl Admin {
     }
 
     pub(crate) fn routes(self: &Arc<Self>) -> Router {
+        let admin = Arc::clone(self);
+        let is_serving = move || serving(State(admin.clone())).map(|it| it.0.is_success()).boxed();
         Router::new()
             .route("/livez", get("ok\n"))
             .route("/readyz", get(ready))
@@ -117,6 +120,7 @@ impl Admin {
             .route(COMMAND_PATH, post(command))
             .merge(backups::routes())
             .with_state(Arc::clone(self))
+            .merge(health_routes(Arc::new(is_serving)))
     }
 
     pub(crate) async fn roles(&self) -> Vec<RoleStatus> {

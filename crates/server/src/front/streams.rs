@@ -34,8 +34,11 @@ use super::errors::overloaded;
 use super::memory::{MemoryCharge, with_charge};
 use crate::lock;
 
+/// Watches on one connection. More are refused: a client queues its calls once all the streams are
+/// taken, and a watch may never end.
+const WATCHES: usize = 4_000;
 /// Calls and watches in progress on one connection.
-pub(super) const STREAMS: usize = 256;
+pub(super) const STREAMS: usize = WATCHES + 256;
 /// What a client may send ahead of what has been read.
 pub(super) const WINDOW_BYTES: usize = 1 << 20;
 /// About what a stream takes, with its task and a small answer; and one that has been refused.
@@ -53,6 +56,7 @@ const IDLE_CHECK_EVERY: Duration = Duration::from_secs(1);
 
 pub(crate) struct StreamMeter {
     free_streams: Arc<Semaphore>,
+    watches: Arc<Semaphore>,
     open: Arc<AtomicUsize>,
     /// The socket took none of the latest write.
     is_blocked: AtomicBool,
@@ -117,7 +121,8 @@ impl Default for StreamMeter {
     fn default() -> Self {
         let (open, is_blocked, has_grown, state) = Default::default();
         let free_streams = Semaphore::new(FREE_STREAMS).into();
-        Self { free_streams, open, is_blocked, has_grown, state }
+        let watches = Semaphore::new(WATCHES).into();
+        Self { free_streams, watches, open, is_blocked, has_grown, state }
     }
 }
 
@@ -146,6 +151,13 @@ impl ConnectionAuth {
             }
         }
         StreamCharge { refusal, open: Arc::clone(&meter.open), _free, _charges }
+    }
+
+    /// To be held for as long as a watch lasts.
+    pub(super) fn place_for_watch(&self) -> Result<OwnedSemaphorePermit, Error> {
+        let full =
+            |_| overloaded(&format!("a connection may have {WATCHES} watches; open another"));
+        Arc::clone(&self.streams.watches).try_acquire_owned().map_err(full)
     }
 
     /// Waits until it is idle, and its tables take room that is running short.
@@ -295,13 +307,12 @@ impl Drop for MeteredBody {
     }
 }
 
-impl StreamCharge {
-    pub(super) fn hold_for(self, response: Response) -> Response {
-        let charge = Arc::new(self);
-        response.map(|body| {
-            Body::new(body.map_frame(move |it| it.map_data(|it| with_charge(it, charge.clone()))))
-        })
-    }
+/// Keeps `charge` until the response has ended, and the socket has taken all of it.
+pub(super) fn hold_for(charge: impl Send + Sync + 'static, response: Response) -> Response {
+    let charge = Arc::new(charge);
+    response.map(|body| {
+        Body::new(body.map_frame(move |it| it.map_data(|it| with_charge(it, charge.clone()))))
+    })
 }
 
 impl Drop for StreamCharge {

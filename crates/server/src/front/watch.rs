@@ -8,8 +8,10 @@ use futures_util::{Stream, StreamExt, stream};
 use meridian_api::watch::{PROGRESS, WatchCursor, jittered};
 use meridian_model::Bookmark;
 use meridian_model::api::{CallRequest, Error, Reply};
+use tokio::sync::OwnedSemaphorePermit;
 use tokio::time::{Instant, sleep, sleep_until};
 
+use super::auth::ConnectionAuth;
 use super::responder::ChargedResult;
 use super::service::FrontEnd;
 
@@ -23,14 +25,15 @@ const RETRY_WAIT: Duration = Duration::from_millis(100);
 /// `timeout`; after that the subscriber does better to resume at another gateway.
 pub(crate) async fn open(
     front: Arc<FrontEnd>,
+    connection: &ConnectionAuth,
     (cursor, bookmark): (WatchCursor, Option<Bookmark>),
     timeout: Duration,
-) -> Result<impl Stream<Item = ChargedResult> + Send, Error> {
+) -> Result<impl Stream<Item = ChargedResult> + Send + use<>, Error> {
     // The filter is kept uncharged while refusals are waited out, so its size is checked first.
     cursor.next_call().validate(front.cluster.attributes())?;
-    let now = Instant::now();
+    let (now, _place) = (Instant::now(), connection.place_for_watch()?);
     let mut watch =
-        WatchStream { front, cursor, bookmark, timeout, next_call: now, next_mark: now };
+        WatchStream { front, cursor, bookmark, timeout, next_call: now, next_mark: now, _place };
     let first = watch.step(OPENING_WAIT).await?;
     let rest = stream::unfold(Some(watch), async |watch| {
         let mut watch = watch?;
@@ -49,6 +52,7 @@ struct WatchStream {
     next_call: Instant,
     /// A step with no entries is shown, as a progress mark, no earlier than this.
     next_mark: Instant,
+    _place: OwnedSemaphorePermit,
 }
 
 impl WatchStream {

@@ -15,6 +15,7 @@ use http_body_util::StreamBody;
 use hyper::body::Frame;
 use meridian_api::proto::{MESSAGE_BYTES, status_from_error};
 use meridian_model::Cluster;
+use meridian_model::api::Error;
 use tokio::time::timeout;
 use tonic::Status;
 
@@ -24,7 +25,7 @@ use crate::front::memory::{MemoryCharge, ResponseCharge, with_charge};
 use crate::front::service::FrontEnd;
 
 /// A flag, and the length of the message that follows.
-const HEADER_BYTES: usize = 5;
+pub(super) const HEADER_BYTES: usize = 5;
 /// This much of a session's requests is not charged for: it is part of the session's fixed cost.
 pub(super) const FREE_BYTES: usize = 8 << 10;
 /// The size that a response's buffer starts at.
@@ -82,7 +83,8 @@ impl RequestMessages {
             _ => return Err(Status::internal("messages cannot be compressed")),
         };
         if length > MESSAGE_BYTES {
-            return Err(Status::out_of_range(format!("a message may have {MESSAGE_BYTES} bytes")));
+            let why = format!("a message may have {MESSAGE_BYTES} bytes");
+            return Err(status_from_error(Error::invalid(why)));
         }
         self.read(length).await
     }
@@ -130,16 +132,19 @@ pub(super) async fn response_message(
     write: impl FnOnce(&Cluster, &mut Vec<u8>) + Send + 'static,
 ) -> Bytes {
     let (cluster, charged) = (front.cluster.clone(), charges.iter().map(|it| it.bytes).sum());
-    let encode = move || {
-        let mut bytes = Vec::with_capacity(BUFFER_BYTES + charged);
-        bytes.resize(HEADER_BYTES, 0);
-        write(&cluster, &mut bytes);
-        let length = (bytes.len() - HEADER_BYTES) as u32;
-        bytes[1..HEADER_BYTES].copy_from_slice(&length.to_be_bytes());
-        bytes.shrink_to(BUFFER_BYTES);
-        with_charge(bytes, charges)
-    };
+    let encode = move || with_charge(framed(charged, |out| write(&cluster, out)), charges);
     front.offload.run(charged, encode).await
+}
+
+/// The message that `write` appends, of about `expected` bytes, behind its header.
+pub(super) fn framed(expected: usize, write: impl FnOnce(&mut Vec<u8>)) -> Vec<u8> {
+    let mut bytes = Vec::with_capacity(BUFFER_BYTES + expected);
+    bytes.resize(HEADER_BYTES, 0);
+    write(&mut bytes);
+    let length = (bytes.len() - HEADER_BYTES) as u32;
+    bytes[1..HEADER_BYTES].copy_from_slice(&length.to_be_bytes());
+    bytes.shrink_to(BUFFER_BYTES);
+    bytes
 }
 
 /// Sends framed messages, and then the status: that of the first error, or OK.

@@ -1,10 +1,14 @@
 //! The gRPC service: unary calls, `Watch`, and `Session`.
 
 mod bodies;
+mod deadline;
+pub(super) mod health;
+pub(super) mod reflection;
 
 use std::pin::Pin;
 use std::sync::Arc;
 use std::task::{Context, Poll};
+use std::time::Duration;
 
 use axum::body::Body;
 use axum::extract::{Path, Request, State};
@@ -37,7 +41,8 @@ const SESSION_BYTES: usize = 15 << 10;
 const WAITING_BYTES: usize = 48;
 
 pub(crate) fn routes(front: Arc<FrontEnd>) -> Router {
-    Router::new().route(&format!("/{SERVICE_NAME}/{{method}}"), any(serve)).with_state(front)
+    let calls = Router::new().route(&format!("/{SERVICE_NAME}/{{method}}"), any(serve));
+    calls.with_state(Arc::clone(&front)).merge(reflection::routes(front))
 }
 
 async fn serve(
@@ -48,27 +53,39 @@ async fn serve(
 ) -> Response {
     let front = front.for_caller(request.extensions());
     let is_compressed = request.headers().get("grpc-encoding").is_some_and(|it| it != "identity");
-    let body = request.into_body();
+    let (time, body) = (deadline::time_to_answer(request.headers()), request.into_body());
     let response = match (method.as_str(), UnaryMethod::named(&method)) {
         _ if is_compressed => Err(Status::unimplemented("messages cannot be compressed")),
-        (_, Some(method)) => unary(front, method, body).await,
-        ("Watch", _) => watch(front, body).await,
+        (_, Some(method)) => unary(front, method, body, time).await,
+        ("Watch", _) => watch(front, &connection, body, time).await,
         ("Session", _) => session(front, connection, body),
         _ => Err(Status::unimplemented("there is no such method")),
     };
     response.unwrap_or_else(Status::into_http)
 }
 
-async fn unary(front: Arc<FrontEnd>, method: UnaryMethod, body: Body) -> Result<Response, Status> {
-    let (request, bytes) =
+async fn unary(
+    front: Arc<FrontEnd>,
+    method: UnaryMethod,
+    body: Body,
+    time: Duration,
+) -> Result<Response, Status> {
+    let (mut request, bytes) =
         only_message(&front, body, |it| Ok((method.decode(it)?, it.len()))).await?;
+    request.timeout = request.timeout.min(time);
     let message = encode(&front, front.call(request, bytes).await, proto::encode_unary).await?;
     Ok(bodies::response(stream::iter([Ok(message)])))
 }
 
-async fn watch(front: Arc<FrontEnd>, body: Body) -> Result<Response, Status> {
+async fn watch(
+    front: Arc<FrontEnd>,
+    connection: &ConnectionAuth,
+    body: Body,
+    time: Duration,
+) -> Result<Response, Status> {
     let start = only_message(&front, body, proto::decode_watch).await?;
-    let steps = watch::open(Arc::clone(&front), start, limits::DEFAULT_TIMEOUT).await;
+    let steps =
+        watch::open(Arc::clone(&front), connection, start, limits::DEFAULT_TIMEOUT.min(time)).await;
     let steps = steps.map_err(status_from_error)?.zip(stream::repeat(front));
     Ok(bodies::response(
         steps.then(async |(step, front)| encode(&front, step, proto::encode_watch).await),
