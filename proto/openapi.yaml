@@ -206,7 +206,8 @@ paths:
             Server-sent events. `x-events` gives the schema of each kind's `data`; an entry has no
             name, which a browser calls `message`. An event's id is the position to resume after. A
             snapshot has one only on its last page: if the stream breaks before that, start again.
-            A watch never skips. If it cannot go on, it sends an `error` and ends.
+            A watch never skips. If it cannot go on, it sends an `error` and ends. With the header
+            `Accept: text/event-stream`, even a refusal at the start comes in that way.
           content:
             text/event-stream:
               schema: {type: string}

@@ -55,7 +55,9 @@ class Checked:
         for name, header in response.get("headers", {}).items():
             text = answer.headers[name]
             self.validator(header["schema"]).validate(int(text) if text.isdigit() else text)
-        content = response["content"][answer.headers["content-type"]]
+        content = response["content"][
+            answer.headers["content-type"].removesuffix("; charset=utf-8")
+        ]
         if "x-events" not in content:
             self.validator(content["schema"]).validate(json.loads(answer.read()))
         return content

@@ -1,4 +1,4 @@
-"""Other people's programs: a browser, an S3 server, and Prometheus's own checker."""
+"""Other people's programs: a browser, servers, compilers, and Prometheus's own checker."""
 
 import fcntl
 import os
@@ -6,12 +6,20 @@ import shutil
 import subprocess
 from contextlib import contextmanager
 from pathlib import Path
+from typing import Any
 
 from playwright.sync_api import expect, sync_playwright
 
 from harness import BINARY, PATIENCE
 
 TOOLS = BINARY.parent.parent / "tools"
+
+
+def output(*command: str | Path, **options: Any) -> str:
+    """What a program prints. It must succeed."""
+    done = subprocess.run(command, capture_output=True, text=True, **options)
+    assert done.returncode == 0, done.stdout + done.stderr
+    return done.stdout
 
 
 def apt(command):
@@ -35,32 +43,72 @@ def chromium():
     return find()
 
 
-def promtool():
-    """Its package is only unpacked, since installing that would start a server."""
+def unpacked(program: str, download: str) -> str:
+    """Its Debian package is only unpacked, since installing that would start a server."""
 
-    def find():
-        return shutil.which("promtool") or shutil.which("promtool", path=TOOLS / "usr/bin")
+    def find() -> str | None:
+        folders = [os.environ["PATH"], TOOLS / "usr/bin", TOOLS / "usr/sbin"]
+        return shutil.which(program, path=os.pathsep.join(map(str, folders)))
 
     if not find():
-        apt("(apt-get download promtool || apt-get download prometheus) && dpkg -x prom*.deb .")
-    assert find(), "install promtool, which comes with Prometheus"
+        apt(f"rm -f ./*.deb && ({download}) && dpkg -x ./*.deb .")
+    assert find(), f"install {program}"
     return find()
 
 
-def seaweedfs() -> Path:
-    """conda-forge's build, since Debian has none."""
-    home = TOOLS / "seaweedfs"
+def promtool() -> str:
+    return unpacked("promtool", "apt-get download promtool || apt-get download prometheus")
+
+
+def nginx() -> str:
+    return unpacked("nginx", "apt-get download nginx")
+
+
+def conda_forge(program: str, *packages: str) -> Path:
+    """For what Debian lacks, or has too old a release of."""
+    home = TOOLS / packages[0].partition("=")[0]
     TOOLS.mkdir(parents=True, exist_ok=True)
     with (TOOLS / "lock").open("w") as lock:
         fcntl.flock(lock, fcntl.LOCK_EX)
-        if not (home / "bin/weed").exists():
+        if not (home / "bin" / program).exists():
             installer = next(
                 filter(None, map(shutil.which, ["micromamba", "mamba", "conda"])), None
             )
-            assert installer, "install micromamba, which then installs the S3 server"
-            source = "--override-channels", "-c", "conda-forge", "seaweedfs=4.18"
+            assert installer, f"install micromamba, which then installs {packages[0]}"
+            source = "--override-channels", "-c", "conda-forge", *packages
             subprocess.run([installer, "create", "-qy", "-p", home, *source], check=True)
-    return home / "bin/weed"
+    return home / "bin" / program
+
+
+def seaweedfs() -> Path:
+    return conda_forge("weed", "seaweedfs=4.18")
+
+
+def toolchain(program: str, is_recent: str, *packages: str) -> Path:
+    """The machine's own, if the shell command `is_recent` succeeds."""
+    if subprocess.run(is_recent, shell=True, capture_output=True).returncode == 0:
+        return Path(shutil.which(program))
+    return conda_forge(program, *packages)
+
+
+def go() -> Path:
+    """The package `weak` came with Go 1.24."""
+    return toolchain("go", "go list weak", "go-nocgo")
+
+
+def npm() -> Path:
+    is_recent = "npm --version && node -e 'process.exit(+(parseInt(process.versions.node) < 20))'"
+    return toolchain("npm", is_recent, "nodejs")
+
+
+def maven() -> str:
+    def find() -> str | None:
+        return shutil.which("javac") and shutil.which("mvn")
+
+    if not find():
+        apt("apt-get install -y --no-install-recommends maven default-jdk-headless")
+    assert find(), "install Maven, and a JDK of release 17 or later"
+    return find()
 
 
 @contextmanager
@@ -84,4 +132,4 @@ def browser_page(**screen):
 
 
 if __name__ == "__main__":
-    print(chromium(), promtool(), seaweedfs())
+    print(chromium(), promtool(), seaweedfs(), nginx(), go(), npm(), maven())

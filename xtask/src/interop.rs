@@ -1,4 +1,4 @@
-//! The checks in `testing/interop/`, which need Python, PostgreSQL, an S3 server, Chromium and promtool.
+//! The checks in `testing/interop/`, which need Python, PostgreSQL and the programs in its `tools.py`.
 //!
 //! The Python packages go in a virtual environment under the target folder. Everything is installed
 //! while the tests are being built. Whatever is missing is a failure.

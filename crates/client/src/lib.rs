@@ -55,6 +55,20 @@
 //! Every error means that the call had no effect, except [`Error::Unknown`], which shows how to
 //! find out.
 //!
+//! # In a spawned task
+//!
+//! The compiler cannot yet prove that an async closure is `Send` if it borrows what it captures. So
+//! inside `tokio::spawn`, give a transaction an `async move` closure with values of its own:
+//!
+//! ```no_run
+//! # fn example(client: meridian_client::Client, container: &str) {
+//! let container = container.to_owned();
+//! tokio::spawn(async move {
+//!     client.transact(async move |attempt| attempt.get(container.clone(), "slot").await).await
+//! });
+//! # }
+//! ```
+//!
 //! # Cancellation
 //!
 //! Any future here may be dropped. A write or transaction that was already sent may still take

@@ -1,0 +1,89 @@
+package meridian
+
+import (
+	"bytes"
+	"context"
+	"encoding/json"
+	"fmt"
+	"io"
+	"net/http"
+	"time"
+)
+
+// Every answer names its region, and a gateway refuses a request that names another.
+const regionHeader = "Meridian-Region"
+
+// Any other error is a proxy's or a later release's, and leaves the outcome unknown.
+var codeByStatus = map[int]Code{
+	400: ErrInvalid, 401: ErrUnauthenticated, 403: ErrForbidden, 404: ErrInvalid, 405: ErrInvalid,
+	410: ErrTooOld, 429: ErrRefused, 503: ErrRefused, 504: ErrUnknown,
+}
+
+type answer struct {
+	status int
+	region string
+	body   []byte
+}
+
+// envelope is what any answer or event may have.
+type envelope struct {
+	Bookmark, Stamp string
+	Error           *failure
+}
+
+func (a answer) open() envelope {
+	var it envelope
+	if json.Unmarshal(a.body, &it) == nil {
+		isReply := it.Bookmark != "" && (a.status == http.StatusOK || a.status == http.StatusConflict)
+		code, isError := codeByStatus[a.status]
+		if (it.Error == nil && isReply) || (it.Error != nil && isError && it.Error.Code == code) {
+			return it
+		}
+	}
+	why := fmt.Sprintf("an answer with status %d was not a gateway's", a.status)
+	return envelope{Error: &failure{Error: Error{Code: ErrUnknown, Message: why}}}
+}
+
+func (c *credentials) header() http.Header {
+	header := http.Header{}
+	if c.token != "" {
+		header.Set("Authorization", "Bearer "+c.token)
+	}
+	return header
+}
+
+// start sends a POST if there is a body, or else a GET.
+func (c *Client) start(ctx context.Context, url string, header http.Header, body []byte) (*http.Response, error) {
+	method := http.MethodGet
+	if body != nil {
+		method = http.MethodPost
+		header.Set("Content-Type", "application/json")
+	}
+	request, err := http.NewRequestWithContext(ctx, method, url, bytes.NewReader(body))
+	if err != nil {
+		return nil, err
+	}
+	request.Header = header
+	return c.http.Do(request)
+}
+
+func (c *Client) exchange(ctx context.Context, url string, header http.Header, body []byte) (answer, error) {
+	response, err := c.start(ctx, url, header, body)
+	if err != nil {
+		return answer{}, err
+	}
+	defer response.Body.Close()
+	text, err := io.ReadAll(response.Body)
+	return answer{response.StatusCode, response.Header.Get(regionHeader), text}, err
+}
+
+// probe finds out whether a gateway is running at all.
+func (c *Client) probe(ctx context.Context, gateway string, timeout time.Duration) error {
+	ctx, cancel := context.WithTimeout(ctx, timeout)
+	defer cancel()
+	got, err := c.exchange(ctx, gateway+"/livez", http.Header{}, nil)
+	if err == nil && got.status >= http.StatusInternalServerError {
+		return fmt.Errorf("%s: status %d", gateway, got.status)
+	}
+	return err
+}

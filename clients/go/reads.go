@@ -1,0 +1,155 @@
+package meridian
+
+import (
+	"context"
+	"iter"
+	"time"
+)
+
+// At chooses a snapshot. Its zero value is [Recent].
+type At struct {
+	field string
+	value any
+}
+
+// Recent includes all that this client has written and seen, and waits for no other region.
+func Recent() At { return At{} }
+
+// Latest also includes everything that was globally acked, anywhere, before the call.
+func Latest() At { return At{"latest", true} }
+
+// AtLeast is a recent snapshot that includes this position.
+func AtLeast(position Position) At { return At{"at_least", position} }
+
+// Exactly is the snapshot at this position.
+func Exactly(position Position) At { return At{"at", position} }
+
+// AtTime is the snapshot at the last position that was merged at or before this time.
+func AtTime(moment time.Time) At { return At{"at_time", moment.UTC().Format(time.RFC3339Nano)} }
+
+func (a At) into(body object) object {
+	if a.field != "" {
+		body[a.field] = a.value
+	}
+	return body
+}
+
+// Snapshot is some entities as they were at one position. An absent entity has no values.
+type Snapshot struct {
+	Position Position
+	Entities map[string]Values
+}
+
+type readReply struct {
+	Position Position
+	Entities cells
+	Pending  []foundValue
+}
+
+func readBody(entities, attributes []string) object {
+	if len(attributes) == 0 {
+		return object{"entities": entities}
+	}
+	return object{"entities": entities, "attributes": attributes}
+}
+
+// Get reads one whole entity from a [Recent] snapshot.
+func (c *Client) Get(ctx context.Context, entity string) (Values, error) {
+	found, err := c.Read(ctx, Recent(), []string{entity})
+	return found.Entities[entity], err
+}
+
+// Read reads up to 1,000 entities from one snapshot. With no attributes named, it gives them all.
+func (c *Client) Read(ctx context.Context, at At, entities []string, attributes ...string) (Snapshot, error) {
+	var reply readReply
+	if err := c.query(ctx, "read", at.into(readBody(entities, attributes)), new(string), &reply); err != nil {
+		return Snapshot{}, err
+	}
+	return Snapshot{reply.Position, reply.Entities.entities()}, nil
+}
+
+// Paging says which pages of a listing to give. Its zero value is all of a recent one.
+type Paging struct {
+	At At
+	// Limit is the most in one page. The default is 100.
+	Limit int
+	// Page is an earlier page's Next, to go on from there.
+	Page string
+}
+
+// Page is part of a listing. All of a listing's pages are from one position.
+type Page[T any] struct {
+	Position Position
+	Items    []T
+	// Next goes on from here, in this client or another. It is empty on the last page.
+	Next string
+}
+
+// pageReply is the answer to a listing. It gives its page, and the token of the next.
+type pageReply[P any] interface{ page() (P, string) }
+
+type pageHead struct {
+	Position Position
+	Next     string `json:"next_page"`
+}
+
+func pages[R pageReply[P], P any](ctx context.Context, c *Client, path string, question func() object, paging Paging) iter.Seq2[P, error] {
+	return func(yield func(P, error) bool) {
+		body, token, anchor := paging.At.into(question()), paging.Page, ""
+		if paging.Limit != 0 {
+			body["limit"] = paging.Limit
+		}
+		for {
+			if token != "" {
+				body["page"] = token
+			}
+			var reply R
+			var page P
+			if err := c.query(ctx, path, body, &anchor, &reply); err != nil {
+				yield(page, err)
+				return
+			}
+			if page, token = reply.page(); !yield(page, nil) || token == "" {
+				return
+			}
+		}
+	}
+}
+
+// Change is what one position did to an entity.
+type Change struct {
+	Position Position
+	// Removed says that the whole entity was removed before Set was applied.
+	Removed bool
+	// Set has nil for each attribute that was removed.
+	Set Values
+	// Time and Origin are as in an [Entry]. An import has neither.
+	Time   time.Time
+	Origin string
+	// Forgotten says that this is no change: those through its position are past the retention.
+	Forgotten bool
+}
+
+type historyReply struct {
+	pageHead
+	Changes []struct {
+		writeJSON
+		Position  Position
+		Time      time.Time
+		Origin    string
+		Forgotten bool
+	}
+}
+
+func (r historyReply) page() (Page[Change], string) {
+	page := Page[Change]{Position: r.Position, Next: r.Next}
+	for _, it := range r.Changes {
+		page.Items = append(page.Items, Change{it.Position, it.Remove, it.write().Set, it.Time, it.Origin, it.Forgotten})
+	}
+	return page, r.Next
+}
+
+// History lists an entity's writes, oldest first. An error is the last thing that it yields.
+func (c *Client) History(ctx context.Context, entity string, paging Paging) iter.Seq2[Page[Change], error] {
+	return pages[historyReply](ctx, c, "history", func() object { return object{"entity": entity} }, paging)
+}

@@ -1,0 +1,155 @@
+package meridian
+
+import (
+	"context"
+	"encoding/json"
+	"errors"
+	"maps"
+	"runtime"
+	"slices"
+	"time"
+)
+
+// Request is a write or a transaction with its id. However often it is sent, it takes effect at most
+// once. One goroutine may use it at a time.
+//
+// Until it is answered or collected, the cluster is asked to remember its outcome and those of the
+// client's later requests. So do not keep one for longer than you might send it.
+type Request[T any] struct {
+	call   *call
+	result func() (T, error)
+}
+
+// Send sends the request until it is answered or the context ends. After that answer it sends
+// nothing, and gives the same again.
+func (r *Request[T]) Send(ctx context.Context) (T, error) {
+	var none T
+	wasInDoubt := r.call.isInDoubt()
+	switch err := r.call.failRest(r.call.deliver(ctx)); {
+	case err == nil:
+		r.call.release()
+		return r.result()
+	// A forgotten id says nothing of an earlier send, so the caller must first have heard of the doubt.
+	case r.call.isInDoubt() && !(wasInDoubt && err.Code == ErrTooOld && !r.call.mayYetRun()):
+		return none, &UnknownError[T]{r, err}
+	default:
+		return none, err
+	}
+}
+
+// sendOnce is for a request that the caller gets only if its outcome is unknown.
+func (r *Request[T]) sendOnce(ctx context.Context) (T, error) {
+	result, err := r.Send(ctx)
+	if err != nil && !errors.Is(err, ErrUnknown) {
+		r.call.release()
+	}
+	return result, err
+}
+
+// call is what is sent to one path, with all that its sends so far have shown.
+type call struct {
+	client *Client
+	path   string
+	body   object
+	// reply is where the answer is decoded to. With many writes, their parts have it instead.
+	reply any
+	// parts has one for a write or a transaction, one for each of many writes, and none for a query.
+	parts               []*part
+	first, settledBelow uint64
+	// anchor is the bookmark of the answer that it goes on from, and then that of its own.
+	anchor string
+	// route and region are the only ones that it may go to, once they are set.
+	route  *route
+	region string
+	// holder sent it last.
+	holder string
+	// lookAfter is where to look for it in the stream, once its id has been forgotten.
+	lookAfter  *Position
+	isAnswered bool
+}
+
+// part is what has an id of its own.
+type part struct {
+	body     object
+	sequence uint64
+	// key is one that it writes, or empty if none is known.
+	key   string
+	stamp stamp
+	// keepsStamp holds it in the region that has answered others of its call.
+	keepsStamp  bool
+	mayHaveRun  bool
+	isForgotten bool
+	result      *Written
+}
+
+func (p *part) takesNewStamp() bool { return !p.mayHaveRun && !p.keepsStamp }
+
+// withIDs numbers the parts.
+func (c *call) withIDs() *call {
+	c.first, c.settledBelow = c.client.sequences.reserve(len(c.parts))
+	for at, it := range c.parts {
+		it.sequence = c.first + uint64(at)
+	}
+	runtime.AddCleanup(c, c.client.sequences.release, c.first)
+	return c
+}
+
+func (c *call) release() { c.client.sequences.release(c.first) }
+
+func (c *call) isPlainWrite() bool { return c.path == "write" || c.path == "writes" }
+
+// open gives the parts that have no result yet.
+func (c *call) open() []*part {
+	return slices.DeleteFunc(slices.Clone(c.parts), func(it *part) bool { return it.result != nil })
+}
+
+func (c *call) isInDoubt() bool {
+	return slices.ContainsFunc(c.open(), func(it *part) bool { return it.mayHaveRun })
+}
+
+func (c *call) mayYetRun() bool {
+	mayRun := func(it *part) bool { return it.mayHaveRun && !it.isForgotten }
+	return !c.isAnswered && slices.ContainsFunc(c.open(), mayRun)
+}
+
+func (c *call) noteForgotten(it *part, why *failure) {
+	it.isForgotten, it.keepsStamp = true, false
+	if c.lookAfter == nil || *why.LookAfter < *c.lookAfter {
+		c.lookAfter = why.LookAfter
+	}
+}
+
+// json gives the body of the next send.
+func (c *call) json(bookmark string, timeout time.Duration) ([]byte, error) {
+	body := object{"bookmark": bookmark, "timeout_ms": max(1, timeout.Milliseconds())}
+	maps.Copy(body, c.body)
+	var parts []object
+	for _, it := range c.open() {
+		identified := maps.Clone(it.body)
+		identified["id"] = object{
+			"client": c.client.name, "sequence": it.sequence,
+			"settled_below": c.settledBelow, "stamp": it.stamp.text,
+		}
+		parts = append(parts, identified)
+	}
+	if c.path == "writes" {
+		body["writes"] = parts
+	} else if parts != nil {
+		maps.Copy(body, parts[0])
+	}
+	encoded, err := encode(body)
+	if err != nil {
+		return nil, err
+	}
+	return json.Marshal(encoded)
+}
+
+// query makes a call that has no effect. It sends *anchor, and leaves the answer's bookmark there.
+func (c *Client) query(ctx context.Context, path string, body object, anchor *string, reply any) error {
+	it := call{client: c, path: path, body: body, anchor: *anchor, reply: reply}
+	if err := it.deliver(ctx); err != nil {
+		return err
+	}
+	*anchor = it.anchor
+	return nil
+}

@@ -1,0 +1,268 @@
+package meridian
+
+// When a call is sent again, and where.
+//
+//   - Every send of a request has the same id, so it takes effect once.
+//   - A request gets a recent stamp from its gateway for each send, until one may have run. Every later
+//     send keeps that stamp, which names the only region that will take a plain write.
+//   - A refusal is about only the send that it answers, and ends no doubt about an earlier one.
+
+import (
+	"cmp"
+	"context"
+	"encoding/json"
+	"errors"
+	"math/bits"
+	"math/rand/v2"
+	"net/http"
+	"net/http/httptrace"
+	"reflect"
+	"slices"
+	"sync/atomic"
+	"time"
+)
+
+const (
+	// While a gateway does not answer, a probe checks this often that it is running.
+	probeEvery = time.Second
+	// This doubles each time that a region has failed a call, as it may only be far away.
+	probeTimeout   = 400 * time.Millisecond
+	probeDoublings = 4
+	// The most of a refusal's hint that is waited out before another gateway is tried.
+	briefRetryAfter = 100 * time.Millisecond
+	// A gateway's deadline is up to this much before the caller's, so that its answer comes in time.
+	margin         = 200 * time.Millisecond
+	firstPause     = 10 * time.Millisecond
+	pauseDoublings = 5
+	// How often a request that has never run is given a newer stamp, because it was too old.
+	mostRestamps = 4
+	// A gateway answers within two minutes.
+	longestSend = 125 * time.Second
+)
+
+var errSlow = errors.New("the gateway is running, but slow to answer")
+
+// pause has jitter, which keeps callers that failed together from coming back together.
+func pause(failures int, atLeast time.Duration) time.Duration {
+	wait := max(atLeast, firstPause<<min(failures, pauseDoublings))
+	return wait + rand.N(wait/4)
+}
+
+// sleep reports whether the context outlasted the wait.
+func sleep(ctx context.Context, wait time.Duration) bool {
+	if wait > 0 {
+		select {
+		case <-ctx.Done():
+		case <-time.After(wait):
+		}
+	}
+	return ctx.Err() == nil
+}
+
+// delivery is the retry loop of one call, within one deadline.
+type delivery struct {
+	*call
+	deadline time.Time
+	failover failover
+	// isSettling says that the caller has been told that the outcome is unknown.
+	isSettling bool
+	hasSkipped bool
+	refusals   uint
+	restamps   int
+	// These three are set by a send that is not answered. The last ends the loop.
+	why        string
+	retryAfter time.Duration
+	final      *Error
+}
+
+// deliver returns nil once the call is answered. An error is that of the last send.
+func (c *call) deliver(ctx context.Context) *Error {
+	ctx, cancel := c.client.limit(ctx)
+	defer cancel()
+	deadline, _ := ctx.Deadline()
+	d := delivery{call: c, failover: failover{}, isSettling: c.isInDoubt(), why: "no gateway answered in time"}
+	d.deadline = deadline.Add(-min(margin, time.Until(deadline)/10))
+	var wait time.Duration
+	for failures := 0; !c.isAnswered && d.final == nil; failures++ {
+		if time.Until(d.deadline) <= wait || !sleep(ctx, wait) {
+			return &Error{Code: ErrRefused, Message: d.why, cause: cmp.Or(ctx.Err(), context.DeadlineExceeded)}
+		}
+		d.retryAfter = 0
+		d.send(ctx)
+		wait = pause(failures, d.retryAfter)
+	}
+	return d.final
+}
+
+// target is where one send goes, and in whose name.
+type target struct {
+	route        *route
+	gateway      string
+	credentials  *credentials
+	probeTimeout time.Duration
+}
+
+func (d *delivery) send(ctx context.Context) {
+	select {
+	case d.client.permits <- struct{}{}:
+		defer func() { <-d.client.permits }()
+	case <-ctx.Done():
+		d.why = "the client has too many calls in progress"
+		return
+	}
+	route := cmp.Or(d.route, d.failover.choose(d.client.routes))
+	gateway, isDown := route.current()
+	to := target{route, gateway, d.client.credentials.Load(), probeTimeout << min(d.failover.rounds(route), probeDoublings)}
+	if d.isInDoubt() && d.holder != to.credentials.holder {
+		d.final = &Error{Code: ErrForbidden, Message: "only the holder that first sent it can resend it"}
+		return
+	}
+	if isDown {
+		if err := d.client.probe(ctx, gateway, to.probeTimeout); err != nil {
+			d.wasSilent(ctx, to, err)
+			return
+		}
+	}
+	if !d.stampParts(ctx, to) {
+		return
+	}
+	bookmark := d.client.bookmarks.with(d.anchor)
+	body, err := d.json(bookmark, time.Until(d.deadline))
+	if err != nil {
+		if !errors.As(err, &d.final) {
+			d.final = &Error{Code: ErrInvalid, Message: err.Error()}
+		}
+		return
+	}
+	d.holder = to.credentials.holder
+	got, it, mayHaveRun := d.post(ctx, to, d.path, body)
+	if mayHaveRun && d.isPlainWrite() {
+		d.route = route
+	}
+	if it.Bookmark != "" && d.take(got) {
+		d.client.bookmarks.absorb(it.Bookmark, bookmark)
+		d.anchor = it.Bookmark
+	} else if mayHaveRun {
+		for _, part := range d.open() {
+			part.mayHaveRun = true
+		}
+	}
+}
+
+// stampParts reports whether every part has the stamp that it should.
+func (d *delivery) stampParts(ctx context.Context, to target) bool {
+	parts := slices.DeleteFunc(d.open(), func(it *part) bool { return !it.takesNewStamp() })
+	recent, isRecent := to.route.recentStamp(to.gateway)
+	if len(parts) > 0 && !isRecent {
+		got, it, _ := d.post(ctx, to, "stamp", []byte("{}"))
+		if it.Stamp == "" {
+			return false
+		}
+		recent = stamp{text: it.Stamp, region: got.region}
+	}
+	for _, it := range parts {
+		it.stamp, it.isForgotten = recent, false
+	}
+	if len(parts) == len(d.parts) {
+		d.lookAfter = nil
+	}
+	return true
+}
+
+// take reports whether the answer could be read.
+func (d *delivery) take(got answer) bool {
+	d.why = "an answer could not be read"
+	if d.path == "writes" {
+		return d.takeResults(got.body)
+	}
+	reflect.ValueOf(d.reply).Elem().SetZero()
+	d.isAnswered = json.Unmarshal(got.body, d.reply) == nil
+	return d.isAnswered
+}
+
+// post gives an empty envelope if the send failed, and has then noted what to do about that.
+func (d *delivery) post(ctx context.Context, to target, path string, body []byte) (_ answer, _ envelope, mayHaveRun bool) {
+	limited, cancel := context.WithTimeout(ctx, longestSend)
+	defer cancel()
+	sending, abandon := context.WithCancelCause(limited)
+	defer abandon(nil)
+	// A region that is cut off would keep a query waiting for its bookmark to the end.
+	maySkip := d.parts == nil && d.route == nil && len(d.client.routes) > 1 && !d.hasSkipped
+	defer time.AfterFunc(probeEvery, func() { abandon(d.client.supervise(sending, to, maySkip)) }).Stop()
+
+	header := to.credentials.header()
+	if d.region != "" {
+		header.Set(regionHeader, d.region)
+	}
+	var hasConnected atomic.Bool
+	trace := &httptrace.ClientTrace{GotConn: func(httptrace.GotConnInfo) { hasConnected.Store(true) }}
+	got, err := d.client.exchange(httptrace.WithClientTrace(sending, trace), to.gateway+"/v1/"+path, header, body)
+	if err != nil {
+		if context.Cause(sending) == errSlow {
+			d.hasSkipped = true
+			d.failover.skip(to.route)
+		} else {
+			d.wasSilent(ctx, to, err)
+		}
+		return got, envelope{}, hasConnected.Load()
+	}
+	to.route.answered()
+	d.client.discover(to.route, to.gateway)
+	it := got.open()
+	if it.Error != nil {
+		d.takeError(to, got.status, it.Error)
+		return got, envelope{}, it.Error.Code == ErrUnknown
+	}
+	to.route.keepStamp(to.gateway, stamp{it.Stamp, got.region, time.Now()})
+	return got, it, true
+}
+
+// supervise returns once a send is no longer worth waiting for.
+func (c *Client) supervise(ctx context.Context, to target, maySkip bool) error {
+	for timeout := to.probeTimeout; ; timeout = probeTimeout << probeDoublings {
+		if err := c.probe(ctx, to.gateway, timeout); err != nil {
+			return err
+		}
+		if maySkip {
+			return errSlow
+		}
+		sleep(ctx, probeEvery)
+	}
+}
+
+func (d *delivery) wasSilent(ctx context.Context, to target, err error) {
+	d.why = err.Error()
+	// A caller that changes its mind says nothing about the gateway.
+	if ctx.Err() != context.Canceled {
+		d.failover.failed(to.route, to.gateway, true)
+	}
+}
+
+func (d *delivery) takeError(to target, status int, it *failure) {
+	d.why = it.Message
+	if status == http.StatusTooManyRequests {
+		// An overloaded gateway is waited for: taking the load elsewhere would only spread it.
+		d.retryAfter = it.retryAfter()
+		return
+	}
+	// The stamp may be what was wrong. But a balancer may take the regions in turn, so the request
+	// keeps to each for longer and longer.
+	if it.Code == ErrRefused {
+		d.refusals++
+	}
+	if it.Code != ErrRefused || bits.OnesCount(d.refusals) == 1 {
+		to.route.keepStamp(to.gateway, stamp{})
+	}
+	if !it.isFinal() {
+		d.failover.failed(to.route, to.gateway, false)
+		d.retryAfter = min(it.retryAfter(), briefRetryAfter)
+		return
+	}
+	if it.isForgottenID() && len(d.parts) == 1 {
+		d.noteForgotten(d.parts[0], it)
+		if d.restamps++; !d.isInDoubt() && d.restamps <= mostRestamps {
+			return
+		}
+	}
+	d.final = &it.Error
+}

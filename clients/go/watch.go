@@ -1,0 +1,224 @@
+package meridian
+
+import (
+	"bufio"
+	"cmp"
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"iter"
+	"net/http"
+	"net/url"
+	"strings"
+	"time"
+)
+
+const (
+	// How long a gateway may wait out refusals before it ends the stream.
+	watchRefusals = 2 * time.Second
+	// A healthy gateway sends something about every second.
+	watchSilence = 5 * time.Second
+	// A snapshot that is cut short starts over, so both of those then double, this often at most.
+	snapshotDoublings = 5
+)
+
+// errStopped means that the subscriber has left its loop.
+var errStopped = errors.New("the watch was stopped")
+
+// Filter passes the keys that meet all of its tests. Its zero value passes every key.
+type Filter struct {
+	Entity, Prefix string
+	// Share is one of Shares equal parts of the entities, from 0.
+	Share, Shares int
+}
+
+// Start is where a watch begins. Its zero value is [Present].
+type Start struct {
+	after    *Position
+	snapshot bool
+}
+
+// Present begins with a [Progress] that says where that is.
+func Present() Start { return Start{} }
+
+// After resumes after this position, in any region.
+func After(position Position) Start { return Start{after: &position} }
+
+// FromSnapshot gives the matching entities at one position, and then follows the log from there.
+func FromSnapshot() Start { return Start{snapshot: true} }
+
+// Watch follows the log in order, and neither skips nor repeats an entry. It reconnects for as long
+// as the context lasts. It ends only with an error: the context's, or one that will not pass.
+func (c *Client) Watch(ctx context.Context, filter Filter, start Start) iter.Seq2[Event, error] {
+	return func(yield func(Event, error) bool) {
+		w := watch{client: c, filter: filter, Start: start, failover: failover{}, yield: yield}
+		if err := w.run(ctx); err != errStopped {
+			yield(nil, err)
+		}
+	}
+}
+
+type watch struct {
+	Start
+	client   *Client
+	filter   Filter
+	anchor   string
+	failover failover
+	// failures counts the streams since the last event.
+	failures int
+	yield    func(Event, error) bool
+}
+
+func (w *watch) run(ctx context.Context) error {
+	if _, err := encode([]string{w.filter.Entity, w.filter.Prefix}); err != nil {
+		return err
+	}
+	if w.after == nil && !w.snapshot {
+		if err := w.findPresent(ctx); err != nil {
+			return err
+		}
+	}
+	for streams := 0; ; streams++ {
+		route, patience := w.failover.choose(w.client.routes), time.Duration(1)
+		if w.after == nil {
+			patience <<= min(streams, snapshotDoublings)
+		}
+		gateway, _ := route.current()
+		if err := w.follow(ctx, route, gateway, patience); err != nil || ctx.Err() != nil {
+			return cmp.Or(err, ctx.Err())
+		}
+		w.failover.failed(route, gateway, false)
+		sleep(ctx, pause(w.failures, 0))
+		w.failures++
+	}
+}
+
+// findPresent fixes the start before any stream, which may be lost before its first event.
+func (w *watch) findPresent(ctx context.Context) error {
+	// Whoever may follow these keys may read this one.
+	body := AtLeast(0).into(readBody([]string{cmp.Or(w.filter.Entity, w.filter.Prefix, "-")}, []string{"-"}))
+	for wait := time.Duration(0); sleep(ctx, wait); wait = pause(pauseDoublings, 0) {
+		var present Progress
+		if err := w.client.query(ctx, "read", body, &w.anchor, &present); err == nil {
+			return w.emit(present, w.anchor)
+		} else if !errors.Is(err, ErrRefused) {
+			return err
+		}
+	}
+	return ctx.Err()
+}
+
+func (w *watch) emit(event Event, bookmark string) error {
+	if position, resumes := event.ResumeAfter(); resumes {
+		w.after, w.anchor = &position, bookmark
+	}
+	if !w.yield(event, nil) {
+		return errStopped
+	}
+	return nil
+}
+
+func (w *watch) parameters(bookmark string, timeout time.Duration) string {
+	all := url.Values{"bookmark": {bookmark}, "timeout_ms": {fmt.Sprint(timeout.Milliseconds())}}
+	if w.filter.Entity != "" {
+		all.Set("entity", w.filter.Entity)
+	}
+	if w.filter.Prefix != "" {
+		all.Set("prefix", w.filter.Prefix)
+	}
+	if w.filter.Share != 0 || w.filter.Shares != 0 {
+		all.Set("share", fmt.Sprintf("%d/%d", w.filter.Share, w.filter.Shares))
+	}
+	if w.after != nil {
+		all.Set("after", fmt.Sprint(*w.after))
+	} else {
+		all.Set("snapshot", "true")
+	}
+	return all.Encode()
+}
+
+// follow reads one stream. It returns nil if another may go on from there.
+func (w *watch) follow(ctx context.Context, route *route, gateway string, patience time.Duration) error {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	body := timedReader{limit: watchSilence * patience, timer: time.AfterFunc(watchSilence*patience, cancel)}
+	defer body.timer.Stop()
+	bookmark := w.client.bookmarks.with(w.anchor)
+	address := gateway + "/v1/watch?" + w.parameters(bookmark, watchRefusals*patience)
+	response, err := w.client.start(ctx, address, w.client.credentials.Load().header(), nil)
+	if err != nil {
+		return nil
+	}
+	defer response.Body.Close()
+	body.Reader = response.Body
+	if response.StatusCode != http.StatusOK {
+		text, _ := io.ReadAll(body)
+		return ifFinal(answer{status: response.StatusCode, body: text}.open().Error)
+	}
+	isFirst := true
+	for name, data := range serverSentEvents(body) {
+		var it eventJSON
+		if ctx.Err() != nil || json.Unmarshal([]byte(data), &it) != nil {
+			return nil
+		} else if it.Error != nil {
+			return ifFinal(it.Error)
+		}
+		clear(w.failover)
+		w.client.discover(route, gateway)
+		if it.Bookmark != bookmark {
+			w.client.bookmarks.absorb(it.Bookmark, bookmark)
+		}
+		bookmark, w.failures = it.Bookmark, 0
+		if event := it.event(name, isFirst); event != nil {
+			if err := w.emit(event, bookmark); err != nil {
+				return err
+			}
+			isFirst = false
+		}
+	}
+	return nil
+}
+
+func ifFinal(it *failure) error {
+	if it != nil && it.isFinal() {
+		return &it.Error
+	}
+	return nil
+}
+
+// timedReader runs its timer only during a read, so that a slow subscriber is not taken for silence.
+type timedReader struct {
+	io.Reader
+	timer *time.Timer
+	limit time.Duration
+}
+
+func (r timedReader) Read(buffer []byte) (int, error) {
+	r.timer.Reset(r.limit)
+	defer r.timer.Stop()
+	return r.Reader.Read(buffer)
+}
+
+// serverSentEvents yields the name and data of whole events only, since a stream may break anywhere.
+func serverSentEvents(stream io.Reader) iter.Seq2[string, string] {
+	return func(yield func(name, data string) bool) {
+		lines, fields := bufio.NewReader(stream), map[string]string{}
+		for {
+			line, err := lines.ReadString('\n')
+			if err != nil {
+				return
+			}
+			if line = strings.TrimRight(line, "\r\n"); line != "" {
+				field, text, _ := strings.Cut(line, ": ")
+				fields[field] = text
+				continue
+			}
+			if fields["data"] != "" && !yield(fields["event"], fields["data"]) {
+				return
+			}
+			clear(fields)
+		}
+	}
+}

@@ -1,0 +1,149 @@
+//! Runs the orders of the scenarios that every client shares. `testing/interop/drivers/README.md`
+//! describes them.
+
+#![allow(clippy::disallowed_methods, reason = "it reads its standard input")]
+
+use std::time::Duration;
+
+use meridian_api::json::{parse_value, value};
+use meridian_client::model::api::{Ack, Reply};
+use meridian_client::model::query::KeyFilter;
+use meridian_client::model::{Field, Value};
+use meridian_client::{
+    Attempt, Client, Config, Error, Event, PreparedRequest, Start, Update, remove, update,
+    update_from, when,
+};
+use serde_json::{Value as Json, json};
+
+#[tokio::main(flavor = "current_thread")]
+async fn main() {
+    let mut regions = std::env::args().skip(1);
+    let home = Config::new(regions.next().expect("name a gateway").split(','));
+    let client = Client::new(regions.fold(home, |config, it| config.or_region(it.split(','))));
+    let mut unknown = None;
+    let next_line = || tokio::task::spawn_blocking(|| std::io::stdin().lines().next());
+    while let Ok(Some(Ok(line))) = next_line().await {
+        let order: Json = line.parse().expect("an order is JSON");
+        let timeout = Duration::from_secs_f64(order["timeout"].as_f64().expect("a timeout"));
+        let answer = match run(client.with_timeout(timeout), order, &mut unknown).await {
+            Ok(result) => json!({"ok": result}),
+            Err(Error::Unknown { prepared, .. }) => {
+                unknown = Some(*prepared);
+                json!({"error": "unknown"})
+            }
+            Err(Error::Failed(error)) => json!({"error": error.code.name()}),
+            Err(Error::Declined { .. }) => json!({"error": "declined"}),
+            Err(Error::Contended { .. }) => json!({"error": "contended"}),
+            Err(Error::Aborted(_)) => json!({"error": "aborted"}),
+        };
+        println!("{answer}");
+    }
+}
+
+async fn run(
+    client: Client,
+    order: Json,
+    unknown: &mut Option<PreparedRequest>,
+) -> Result<Json, Error> {
+    let unknown = unknown.as_mut().ok_or_else(|| Error::abort("no outcome is unknown"));
+    Ok(match text(&order["do"]) {
+        "write" => json!(client.write(plain(&order)).await?),
+        "write_many" => {
+            let updates = list(&order["writes"]).iter().map(plain);
+            json!(
+                client
+                    .write_many(updates, Ack::Global)
+                    .await?
+                    .iter()
+                    .map(|it| it.as_ref().ok())
+                    .collect::<Vec<_>>()
+            )
+        }
+        "transact" => tokio::spawn(transact(client, order)).await.expect("it does not panic")?,
+        "settle" => match client.send(unknown?).await?.reply {
+            Reply::Write { position } => json!(position),
+            Reply::Transact(outcome) if outcome.is_committed() => json!(outcome.position()),
+            other => panic!("no scenario settles on {other:?}"),
+        },
+        "find_in_stream" => json!(client.find_in_stream(unknown?).await?),
+        "get" => {
+            let entity = client.get(text(&order["entity"])).await?;
+            value(entity.value(text(&order["attribute"])).map(Value::as_ref))
+        }
+        "bookmark" => json!(client.bookmark().map(|it| it.to_string())),
+        "join" => {
+            client.join_bookmark(&text(&order["bookmark"]).parse().map_err(Error::abort)?)?;
+            Json::Null
+        }
+        "watch" => watch(&client, &order).await?,
+        other => panic!("there is no order {other}"),
+    })
+}
+
+async fn watch(client: &Client, order: &Json) -> Result<Json, Error> {
+    let position = |name| serde_json::from_value(Json::clone(&order[name])).expect("a position");
+    let filter = KeyFilter { prefix: text(&order["prefix"]).into(), ..KeyFilter::default() };
+    let (mut watch, mut seen) = (client.watch(filter, Start::After(position("after"))), Vec::new());
+    loop {
+        let event = watch.next().await?;
+        if let Event::Entry(entry) = &event {
+            seen.push(entry.position);
+        }
+        if event.resume_after() >= Some(position("through")) {
+            return Ok(json!(seen));
+        }
+    }
+}
+
+async fn transact(client: Client, order: Json) -> Result<Json, Error> {
+    let is_pipelined = order["pipelined"] == true;
+    let body = async move |attempt: &mut Attempt| steps(attempt, order["steps"].clone()).await;
+    let done = match is_pipelined {
+        true => client.transact_pipelined(body).await?,
+        false => client.transact(body).await?,
+    };
+    Ok(json!({"seen": done.value, "runs": done.attempts}))
+}
+
+async fn steps(attempt: &mut Attempt, steps: Json) -> Result<Vec<Json>, Error> {
+    let mut seen = Vec::new();
+    for step in list(&steps) {
+        let [kind, key, name, third, fourth] = [0, 1, 2, 3, 4].map(|at| text(&step[at]));
+        match kind {
+            "get" | "increment" | "expect" => {
+                let found = value(attempt.get(key, name).await?.as_ref().map(Value::as_ref));
+                if kind == "increment" {
+                    attempt.write(update(key).set(name, found.as_i64().unwrap_or(0) + 1));
+                } else if kind == "expect" && found != step[3] {
+                    return Err(Error::abort("it holds another value"));
+                }
+                seen.push(found);
+            }
+            "set" => attempt.write(update(key).set(name, operand(&step[3]))),
+            "add" => attempt.write(update(key).add(name, operand(&step[3]))),
+            "copy" => attempt.write(update(key).copy(name, Field::new(third, fourth))),
+            "set_from" => attempt.write(update_from(key, name).set(third, operand(&step[4]))),
+            "remove" => attempt.write(remove(key)),
+            "require_at_most" => attempt.require(when(key, name).at_most(operand(&step[3]))),
+            other => panic!("there is no step {other}"),
+        }
+    }
+    Ok(seen)
+}
+
+fn plain(write: &Json) -> Update {
+    let values = write["set"].as_object().into_iter().flatten();
+    values.fold(update(text(&write["entity"])), |it, (name, json)| it.set(&**name, operand(json)))
+}
+
+fn operand(json: &Json) -> Value {
+    parse_value(&json.to_string()).ok().flatten().expect("a value")
+}
+
+fn text(json: &Json) -> &str {
+    json.as_str().unwrap_or_default()
+}
+
+fn list(json: &Json) -> &[Json] {
+    json.as_array().expect("a list")
+}

@@ -1,0 +1,211 @@
+// Runs the orders of the scenarios that every client shares. ../README.md describes them.
+package main
+
+import (
+	"context"
+	"encoding/base64"
+	"encoding/json"
+	"errors"
+	"os"
+	"strconv"
+	"strings"
+	"time"
+
+	"meridian"
+)
+
+const errAborted meridian.Code = "aborted"
+
+var codes = []meridian.Code{
+	errAborted, meridian.ErrContended, meridian.ErrDeclined, meridian.ErrInvalid,
+	meridian.ErrRefused, meridian.ErrTooOld, meridian.ErrUnknown,
+}
+
+type order struct {
+	Do, Entity, Attribute, Bookmark, Prefix string
+	Timeout                                 float64
+	Set                                     map[string]any
+	Writes                                  []order
+	Steps                                   [][5]any
+	Pipelined                               bool
+	After, Through                          meridian.Position
+}
+
+type driver struct {
+	*meridian.Client
+	unknown *meridian.UnknownError[meridian.Position]
+}
+
+func must[T any](result T, err error) T {
+	if err != nil {
+		panic(err)
+	}
+	return result
+}
+
+func main() {
+	var regions [][]string
+	for _, region := range os.Args[1:] {
+		regions = append(regions, strings.Split(region, ","))
+	}
+	d := driver{Client: must(meridian.New(meridian.Config{Gateways: regions[0], OtherRegions: regions[1:]}))}
+	orders := json.NewDecoder(os.Stdin)
+	orders.UseNumber()
+	for it := (order{}); orders.Decode(&it) == nil; it = (order{}) {
+		must(0, json.NewEncoder(os.Stdout).Encode(d.answer(d.run(it))))
+	}
+}
+
+func (d *driver) answer(result any, err error) map[string]any {
+	errors.As(err, &d.unknown)
+	for _, code := range codes {
+		if errors.Is(err, code) {
+			return map[string]any{"error": code}
+		}
+	}
+	return map[string]any{"ok": must(result, err)}
+}
+
+func (d *driver) run(it order) (any, error) {
+	ctx, cancel := context.WithTimeout(context.Background(), time.Duration(it.Timeout*float64(time.Second)))
+	defer cancel()
+	var positions []any
+	switch it.Do {
+	case "write":
+		return d.Write(ctx, it.plain())
+	case "write_many":
+		var updates []meridian.Update
+		for _, write := range it.Writes {
+			updates = append(updates, write.plain())
+		}
+		results, err := d.WriteMany(ctx, updates, meridian.Global)
+		for _, result := range results {
+			positions = append(positions, orNull(result.Position))
+		}
+		return positions, err
+	case "transact":
+		return d.transact(ctx, it)
+	case "settle":
+		return d.unknown.Request.Send(ctx)
+	case "find_in_stream":
+		found, err := d.unknown.Request.FindInStream(ctx)
+		for _, position := range found {
+			positions = append(positions, orNull(position))
+		}
+		return positions, err
+	case "get":
+		values, err := d.Get(ctx, it.Entity)
+		return encode(values[it.Attribute]), err
+	case "bookmark":
+		return d.Bookmark(), nil
+	case "join":
+		d.JoinBookmark(it.Bookmark)
+		return nil, nil
+	case "watch":
+		return d.watch(ctx, it)
+	}
+	panic(it.Do)
+}
+
+func (d *driver) watch(ctx context.Context, it order) (seen []meridian.Position, _ error) {
+	for event, err := range d.Watch(ctx, meridian.Filter{Prefix: it.Prefix}, meridian.After(it.After)) {
+		if err != nil {
+			return nil, err
+		}
+		if entry, is := event.(meridian.Entry); is {
+			seen = append(seen, entry.Position)
+		}
+		if position, _ := event.ResumeAfter(); position >= it.Through {
+			break
+		}
+	}
+	return seen, nil
+}
+
+func (d *driver) transact(ctx context.Context, it order) (any, error) {
+	var options []meridian.TransactOption
+	if it.Pipelined {
+		options = append(options, meridian.Pipelined)
+	}
+	var seen []any
+	runs := 0
+	_, err := d.Transact(ctx, func(_ context.Context, tx *meridian.Tx) (err error) {
+		runs++
+		seen, err = runSteps(tx, it.Steps)
+		return err
+	}, options...)
+	return map[string]any{"seen": seen, "runs": runs}, err
+}
+
+func runSteps(tx *meridian.Tx, steps [][5]any) ([]any, error) {
+	seen := []any{}
+	for _, step := range steps {
+		text := func(at int) string { it, _ := step[at].(string); return it }
+		switch kind, key, name := text(0), text(1), text(2); kind {
+		case "get", "increment", "expect":
+			found, err := tx.Get(key, name)
+			if err != nil {
+				return nil, err
+			}
+			if count, _ := found.(int64); kind == "increment" {
+				tx.Write(meridian.Entity(key).Set(name, count+1))
+			} else if kind == "expect" && found != decode(step[3]) {
+				return nil, errAborted
+			}
+			seen = append(seen, encode(found))
+		case "set":
+			tx.Write(meridian.Entity(key).Set(name, decode(step[3])))
+		case "add":
+			tx.Write(meridian.Entity(key).Add(name, decode(step[3])))
+		case "copy":
+			tx.Write(meridian.Entity(key).Copy(name, meridian.Field{Entity: text(3), Attribute: text(4)}))
+		case "set_from":
+			tx.Write(meridian.EntityFrom(key, name).Set(text(3), decode(step[4])))
+		case "remove":
+			tx.Write(meridian.Remove(key))
+		case "require_at_most":
+			tx.Require(meridian.When(key, name).AtMost(decode(step[3])))
+		default:
+			panic(kind)
+		}
+	}
+	return seen, nil
+}
+
+func (o order) plain() meridian.Update {
+	update := meridian.Entity(o.Entity)
+	for name, value := range o.Set {
+		update = update.Set(name, decode(value))
+	}
+	return update
+}
+
+func orNull(position meridian.Position) any {
+	if position == 0 {
+		return nil
+	}
+	return position
+}
+
+func decode(value any) any {
+	switch value := value.(type) {
+	case json.Number:
+		if whole, err := value.Int64(); err == nil {
+			return whole
+		}
+		return must(value.Float64())
+	case map[string]any:
+		return must(base64.StdEncoding.DecodeString(value["base64"].(string)))
+	}
+	return value
+}
+
+func encode(value any) any {
+	switch value := value.(type) {
+	case float64:
+		return json.Number(strconv.FormatFloat(value, 'e', -1, 64))
+	case []byte:
+		return map[string]any{"base64": value}
+	}
+	return value
+}

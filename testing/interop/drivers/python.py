@@ -1,0 +1,105 @@
+"""Runs the orders of the scenarios that every client shares. README.md describes them."""
+
+import json
+import sys
+from typing import Any
+
+import meridian
+from meridian import Attempt, Client, Entry, remove, update, update_from, when
+from meridian._types import Json, decode, encode
+
+
+class Aborted(Exception):
+    pass
+
+
+CODES = {
+    Aborted: "aborted",
+    meridian.Contended: "contended",
+    meridian.DeclinedError: "declined",
+    meridian.Invalid: "invalid",
+    meridian.Refused: "refused",
+    meridian.TooOld: "too_old",
+    meridian.Unknown: "unknown",
+}
+
+
+def plain(write: Json) -> meridian.Update:
+    return update(write["entity"]).set({name: decode(it) for name, it in write["set"].items()})
+
+
+def run_steps(attempt: Attempt, steps: list[list[Any]]) -> list[Any]:
+    seen = []
+    for step in steps:
+        if step[0] in ("get", "increment", "expect"):
+            seen.append(encode(attempt.get(step[1], step[2])))
+        match step:
+            case "increment", key, name:
+                attempt.write(update(key).set({name: (seen[-1] or 0) + 1}))
+            case "expect", _, _, value if value != seen[-1]:
+                raise Aborted
+            case "set", key, name, value:
+                attempt.write(update(key).set({name: decode(value)}))
+            case "add", key, name, amount:
+                attempt.write(update(key).add({name: amount}))
+            case "copy", key, name, *source:
+                attempt.write(update(key).copy(name, source=source))
+            case "set_from", key, pointer, name, value:
+                attempt.write(update_from(key, pointer).set({name: decode(value)}))
+            case "remove", key:
+                attempt.write(remove(key))
+            case "require_at_most", key, name, bound:
+                attempt.require(when(key, name).at_most(bound))
+    return seen
+
+
+def watch(client: Client, order: Json) -> list[int]:
+    seen = []
+    for event in client.watch(after=order["after"], prefix=order["prefix"]):
+        if isinstance(event, Entry):
+            seen.append(event.position)
+        if event.position >= order["through"]:
+            break
+    return seen
+
+
+def run(client: Client, order: Json, unknown: Any) -> Any:
+    match order["do"]:
+        case "write":
+            return client.write(plain(order))
+        case "write_many":
+            results = client.write_many(map(plain, order["writes"]))
+            return [it if isinstance(it, int) else None for it in results]
+        case "transact":
+            steps, pipelined = order["steps"], order["pipelined"]
+            done = client.transact(lambda it: run_steps(it, steps), pipelined=pipelined)
+            return {"seen": done.value, "runs": done.attempts}
+        case "settle":
+            result = client.settle(unknown)
+            return result.position if isinstance(result, meridian.Committed) else result
+        case "find_in_stream":
+            return client.find_in_stream(unknown)
+        case "get":
+            return encode(client.get(order["entity"]).get(order["attribute"]))
+        case "bookmark":
+            return client.bookmark
+        case "join":
+            return client.join_bookmark(order["bookmark"])
+        case "watch":
+            return watch(client, order)
+    raise ValueError(order)
+
+
+def main() -> None:
+    home, *others = (region.split(",") for region in sys.argv[1:])
+    client, unknown = Client(home, other_regions=others), None
+    for order in map(json.loads, sys.stdin):
+        try:
+            answer = {"ok": run(client.with_timeout(order["timeout"]), order, unknown)}
+        except tuple(CODES) as error:
+            answer, unknown = {"error": CODES[type(error)]}, getattr(error, "prepared", unknown)
+        print(json.dumps(answer), flush=True)
+
+
+if __name__ == "__main__":
+    main()

@@ -1,0 +1,138 @@
+"""A proxy that shows a scenario each call in one form, whether it came as HTTP or in a session."""
+
+import json
+import socket
+import struct
+import threading
+from collections.abc import Callable
+from contextlib import suppress
+from dataclasses import dataclass
+from http.server import BaseHTTPRequestHandler
+from typing import BinaryIO
+
+from servers import Proxy
+from stubs import messages
+
+FRAME = struct.Struct("<IQ")
+"""The length of the body, and the tag."""
+ERRORS = {
+    "invalid": (400, "invalid"),
+    "too_old": (410, "too_old"),
+    "overloaded": (429, "refused"),
+    "unavailable": (503, "refused"),
+    "unknown": (504, "unknown"),
+}
+"""By protobuf's name for each: its status and code in HTTP."""
+
+
+class CutShort(bytes):
+    """Part of an answer, after which the connection is dropped."""
+
+
+@dataclass(frozen=True)
+class Call:
+    kind: str
+    """Such as `write`, `transact`, `read` or `watch`. Opening a session and pings are `livez`."""
+    forward: Callable[[], bytes]
+    """Has the gateway run it, each time on a new connection. A watch gives its first events."""
+    error: Callable[..., bytes]
+    """Makes up an answer, from a key of `ERRORS` and any other fields."""
+    has_pending: Callable[[bytes], bool]
+    """Whether an answer to it has pending values."""
+
+
+Meddle = Callable[[Call], bytes | None]
+
+
+class FaultyGateway(Proxy):
+    """Each keyword is a kind of call, or `other`. It gives an answer, or `None` to hang up."""
+
+    def __init__(self, upstream: str, other: Meddle = lambda call: call.forward(), **kinds: Meddle):
+        super().__init__(upstream, lambda call: kinds.get(call.kind, other)(call))
+        self.RequestHandlerClass, self.messages = _Handler, messages()
+
+
+def read_frame(stream: BinaryIO) -> bytes:
+    header = stream.read(FRAME.size)
+    return header + stream.read(FRAME.unpack(header)[0])
+
+
+def read_through(stream: BinaryIO, end: bytes) -> bytes:
+    text = b""
+    while end not in text and (piece := stream.read1()):
+        text += piece
+    return text
+
+
+class _Handler(BaseHTTPRequestHandler):
+    def ask(self, body: bytes, connection: str) -> BinaryIO:
+        """Sends this request to the gateway."""
+        headers = {it.lower(): value for it, value in self.headers.items()}
+        lines = (f"{it}: {value}" for it, value in (headers | {"connection": connection}).items())
+        with socket.create_connection(self.server.upstream.split(":")) as gateway:
+            gateway.sendall("\r\n".join([self.requestline, *lines, "", ""]).encode() + body)
+            return gateway.makefile("rwb")
+
+    def answer(self, call: Call) -> bool:
+        """Returns whether the connection is to stay open."""
+        answer = self.server.meddle(call) or CutShort()
+        with self.writing:
+            self.wfile.write(answer)
+        return not isinstance(answer, CutShort)
+
+    def relay(self) -> None:
+        self.writing = threading.Lock()
+        if "upgrade" in self.headers:
+            return self.relay_session()
+        body = self.rfile.read(int(self.headers.get("content-length", 0)))
+        kind = self.path.partition("?")[0].rpartition("/")[2]
+
+        def forward() -> bytes:
+            with self.ask(body, "close") as gateway:
+                return read_through(gateway, b"\n\n") if kind == "watch" else gateway.read()
+
+        def error(name: str, **fields: int) -> bytes:
+            status, code = ERRORS[name]
+            text = json.dumps({"error": {"code": code, "message": name, **fields}})
+            return f"HTTP/1.0 {status} {name}\r\n\r\n{text}".encode()
+
+        self.answer(Call(kind, forward, error, lambda it: b'"pending":[{' in it))
+
+    do_GET = do_POST = relay
+
+    def relay_session(self) -> None:
+        def upgrade() -> bytes:
+            with self.ask(b"", "upgrade") as gateway:
+                return read_through(gateway, b"\r\n\r\n")
+
+        if self.answer(Call("livez", upgrade, lambda _: b"", lambda _: False)):
+            while True:
+                frame = read_frame(self.rfile)
+                threading.Thread(target=self.relay_frame, args=[frame], daemon=True).start()
+
+    def relay_frame(self, frame: bytes) -> None:
+        request, response = (self.server.messages[it] for it in ("Request", "Response"))
+
+        def forward() -> bytes:
+            with self.ask(b"", "upgrade") as gateway:
+                read_through(gateway, b"\r\n\r\n")
+                gateway.write(frame)
+                gateway.flush()
+                return read_frame(gateway)
+
+        def error(name: str, **fields: int) -> bytes:
+            made_up = response(error={"code": f"CODE_{name.upper()}", "message": name, **fields})
+            tag = FRAME.unpack_from(frame)[1]
+            return FRAME.pack(made_up.ByteSize(), tag) + made_up.SerializeToString()
+
+        def has_pending(answer: bytes) -> bool:
+            return bool(response.FromString(answer[FRAME.size :]).read.pending)
+
+        kind = request.FromString(frame[FRAME.size :]).WhichOneof("call")
+        kind = {None: "livez", "events": "watch"}.get(kind, kind)
+        # The client or the gateway may hang up at any moment.
+        with suppress(OSError, struct.error):
+            if self.answer(Call(kind, forward, error, has_pending)):
+                return
+        with suppress(OSError):
+            self.connection.shutdown(socket.SHUT_RDWR)

@@ -1,0 +1,56 @@
+"""The Go client's lints, its own tests and its guide. `test_scenarios.py` has the rest."""
+
+import os
+import re
+from pathlib import Path
+
+from harness import ROOT, Cluster
+from stubs import protoc
+from test_docs import examples
+from tools import go, output
+
+CLIENT = ROOT / "clients/go"
+PROGRAM = """package main
+import ("context"; "errors"; "fmt"; "os"; "time"; "meridian")
+func main() {
+    ctx, cancel := context.WithTimeout(context.Background(), 90*time.Second)
+    defer cancel()
+    if err := run(ctx); err != nil { panic(err) }
+}
+func run(ctx context.Context) error { %s; return nil }
+"""
+
+
+def test_it_is_formatted_and_vetted() -> None:
+    gofmt = Path(output(go(), "env", "GOROOT").strip(), "bin/gofmt")
+    for module in CLIENT, ROOT / "testing/interop/drivers/go":
+        assert output(gofmt, "-d", module) == ""
+        output(go(), "vet", "./...", cwd=module)
+
+
+def test_its_own_tests_pass(demo: Cluster) -> None:
+    env = os.environ | {"MERIDIAN_GATEWAYS": ",".join(demo.gateways("east"))}
+    # The race detector needs a C compiler.
+    env |= {"CGO_ENABLED": "1", "CC": "cc"}
+    assert "SKIP" not in output(go(), "test", "-race", "-v", "-count=1", cwd=CLIENT, env=env)
+
+
+def test_the_guide_prints_what_it_says(demo: Cluster, tmp_path: Path) -> None:
+    [install], body = (
+        examples("docs/guide/go.md", "sh"),
+        "".join(examples("docs/guide/go.md", "go")),
+    )
+    (tmp_path / "main.go").write_text(PROGRAM % body)
+    env = os.environ | {"EAST": demo.url("east-1"), "WEST": demo.url("west-1")}
+    env |= {"CHECKOUT": str(ROOT), "PATH": f"{go().parent}{os.pathsep}{os.environ['PATH']}"}
+    printed = output("sh", "-ec", f"go mod init guide\n{install}go run .", cwd=tmp_path, env=env)
+    assert printed.splitlines() == re.findall(r"\) // (.*)", body)
+
+
+def test_stubs_generate_with_no_flags_and_compile(tmp_path: Path) -> None:
+    generator = "google.golang.org/protobuf/cmd/protoc-gen-go"
+    for arguments in "mod init stubs", f"get {generator}@v1.36.12", f"build {generator}":
+        output(go(), *arguments.split(), cwd=tmp_path)
+    protoc(f"--plugin={tmp_path}/protoc-gen-go", f"--go_out={tmp_path}")
+    output(go(), "build", "./meridian/v1", cwd=tmp_path)
+    assert "\npackage meridianv1\n" in (tmp_path / "meridian/v1/service.pb.go").read_text()

@@ -1,0 +1,319 @@
+"""What every client must do, while calls and answers are lost, repeated, delayed and refused."""
+
+import itertools
+import json
+import random
+import subprocess
+import sys
+import threading
+from collections.abc import Callable, Iterator
+from contextlib import ExitStack
+from multiprocessing.pool import ThreadPool
+from pathlib import Path
+from typing import Any
+
+import pytest
+from meridian import update
+
+from faulty_gateway import Call, CutShort, FaultyGateway, Meddle
+from harness import BINARY, PATIENCE, Cluster, Port, settled
+from tools import go
+
+DRIVERS = Path(__file__).parent / "drivers"
+BRIEFLY = 1.5
+"""The timeout of a call that cannot succeed."""
+
+
+class Failed(Exception):
+    """With the code of a driver's error."""
+
+
+class Driver:
+    """A client, in a process of its own. `drivers/README.md` lists what it can do."""
+
+    def __init__(self, process: subprocess.Popen[str]) -> None:
+        self.process = process
+
+    def do(self, what: str, timeout: float = PATIENCE, **fields: Any) -> Any:
+        order = json.dumps({"do": what, "timeout": timeout, **fields})
+        print(order, file=self.process.stdin, flush=True)
+        answer = json.loads(self.process.stdout.readline())
+        if "error" in answer:
+            raise Failed(answer["error"])
+        return answer["ok"]
+
+    def write(self, entity: str, timeout: float = PATIENCE, **values: Any) -> int:
+        return self.do("write", timeout, entity=entity, set=values)
+
+    def get(self, entity: str, attribute: str = "n") -> Any:
+        return self.do("get", entity=entity, attribute=attribute)
+
+    def transact(self, *steps: list, timeout: float = PATIENCE, pipelined: bool = False) -> Any:
+        return self.do("transact", timeout, steps=steps, pipelined=pipelined)
+
+
+class Scene:
+    """Starts clients of one language, and proxies, which all end with the test."""
+
+    def __init__(self, command: list, demo: Cluster, stack: ExitStack) -> None:
+        self.command, self.demo, self.stack = command, demo, stack
+        self.bystander = stack.enter_context(demo.client("east"))
+
+    def client(self, *regions: str) -> Driver:
+        pipes = {"stdin": subprocess.PIPE, "stdout": subprocess.PIPE, "text": True}
+        command = [*self.command, *(regions or [self.direct("east-1")])]
+        process = self.stack.enter_context(subprocess.Popen(command, **pipes))
+        self.stack.callback(process.kill)
+        return Driver(process)
+
+    def direct(self, node: str) -> str:
+        return self.demo.nodes[node]["api"]
+
+    def faulty(self, node: str = "east-1", **kinds: Meddle) -> str:
+        return self.stack.enter_context(FaultyGateway(self.direct(node), **kinds)).address
+
+    def set(self, entity: str, **values: Any) -> int:
+        return settled(self.bystander, lambda: self.bystander.write(update(entity).set(values)))
+
+    def history(self, entity: str) -> dict[int, Any]:
+        """What each position left in `n`."""
+        pages = self.bystander.history(entity, latest=True)
+        return {change.position: change.set["n"] for page in pages for change in page.items}
+
+
+@pytest.fixture(scope="module", params=["go", "python", "rust"])
+def command(request: pytest.FixtureRequest, tmp_path_factory: pytest.TempPathFactory) -> list:
+    if request.param == "python":
+        return [sys.executable, DRIVERS / "python.py"]
+    if request.param == "rust":
+        return [BINARY.parent / "examples/scenario_driver"]
+    program = tmp_path_factory.mktemp("go") / "driver"
+    subprocess.run(
+        [go(), "build", "-C", DRIVERS / "go", "-buildvcs=false", "-o", program], check=True
+    )
+    return [program]
+
+
+@pytest.fixture
+def scene(command: list, demo: Cluster) -> Iterator[Scene]:
+    with ExitStack() as stack:
+        yield Scene(command, demo, stack)
+
+
+def forward(call: Call) -> bytes:
+    return call.forward()
+
+
+def lose_call(_: Call) -> None:
+    pass
+
+
+def lose_answer(call: Call) -> None:
+    call.forward()
+
+
+def cut_answer(call: Call) -> bytes:
+    return CutShort(call.forward()[:-9])
+
+
+def doubt(call: Call) -> bytes:
+    return call.forward() and call.error("unknown")
+
+
+def repeat(call: Call) -> bytes:
+    return call.forward() and call.forward()
+
+
+def refuse(call: Call) -> bytes:
+    return call.error("unavailable")
+
+
+class Script:
+    """Meddles with the first calls in turn, and with all the rest by `then`."""
+
+    def __init__(self, *first: Meddle, then: Meddle = forward) -> None:
+        self.first, self.then = iter(first), then
+        self.calls: list[Call] = []
+
+    def __call__(self, call: Call) -> bytes | None:
+        self.calls.append(call)
+        return next(self.first, self.then)(call)
+
+
+def failure(call: Callable[[], Any], script: Script | None = None) -> str:
+    """A call's error. With a script, it is made again if it was refused before it got that far."""
+    for _ in range(int(PATIENCE / BRIEFLY)):
+        with pytest.raises(Failed) as failed:
+            call()
+        if not script or script.calls or str(failed.value) != "refused":
+            return str(failed.value)
+    raise AssertionError("no call reached the proxy")
+
+
+def test_every_kind_of_value_comes_back_as_it_went(scene: Scene, own: str) -> None:
+    values = [1, 1.0, -0.0, 1e300, 2**63 - 1, -(2**63), True, "", "Å\u2028<\0>", {"base64": "AP8="}]
+    client, named = scene.client(), {f"a{at}": it for at, it in enumerate(values)}
+    client.write(own, **named)
+    assert repr([client.get(own, name) for name in named]) == repr(values)
+
+
+@pytest.mark.parametrize("fault", [lose_call, lose_answer, cut_answer, doubt, repeat, refuse])
+def test_a_resent_call_takes_effect_once(scene: Scene, own: str, fault: Meddle) -> None:
+    scripts = {kind: Script(fault) for kind in ("write", "writes", "transact")}
+    client = scene.client(scene.faulty(**scripts))
+    first = client.write(own, n=1)
+    sets = [{"n": 2}, {"holder": "only a transaction may"}, {"n": 3}]
+    second, invalid, third = client.do(
+        "write_many", writes=[{"entity": own, "set": it} for it in sets]
+    )
+    assert client.transact(["add", own, "n", 1])["runs"] == 1
+    history = scene.history(own)
+    assert [*history.values()] == [1, 2, 3, 4]
+    assert ([*history][:3], invalid) == ([first, second, third], None)
+    assert all(script.calls for script in scripts.values())
+
+
+@pytest.mark.parametrize("later", ["unavailable", "invalid"])
+def test_a_write_in_doubt_stays_unknown_and_in_its_region(
+    scene: Scene, own: str, later: str
+) -> None:
+    east = Script(lose_answer, then=lambda call: call.error(later))
+    client = scene.client(scene.faulty(write=east), scene.direct("west-1"))
+    assert failure(lambda: client.write(own, BRIEFLY, n=1), east) == "unknown"
+    east.then = forward
+    assert {client.do("settle"): 1} == scene.history(own)
+
+
+def test_a_copy_that_arrives_after_later_writes_has_no_effect(scene: Scene, own: str) -> None:
+    script = Script(lose_call)
+    client = scene.client(scene.faulty(write=script))
+    written = {client.write(own, n=n): n for n in (1, 2)}
+    script.calls[0].forward()
+    assert scene.history(own) == written
+
+
+def test_a_transaction_in_doubt_is_settled_in_another_region(scene: Scene, own: str) -> None:
+    client = scene.client(scene.faulty(transact=lose_answer), scene.direct("central-1"))
+    client.transact(["add", own, "n", 1])
+    assert [*scene.history(own).values()] == [1]
+
+
+def test_refusals_alone_leave_no_doubt(scene: Scene, own: str) -> None:
+    script = Script(refuse, lambda call: call.error("overloaded", retry_after_ms=200_000))
+    client = scene.client(scene.faulty(write=script))
+    assert failure(lambda: client.write(own, n=1)) == "refused"
+    assert (len(script.calls), scene.history(own)) == (2, {})
+
+
+def test_a_stale_stamp_is_replaced(scene: Scene, own: str) -> None:
+    script = Script(lambda call: call.error("too_old", look_after=0))
+    assert {scene.client(scene.faulty(write=script)).write(own, n=1): 1} == scene.history(own)
+
+
+@pytest.mark.parametrize("fault", [lose_call, lose_answer])
+def test_the_stream_settles_an_id_that_was_forgotten(scene: Scene, own: str, fault: Meddle) -> None:
+    before = scene.set(own, n=0)
+    script = Script(fault, then=lambda call: call.error("too_old", look_after=before))
+    client = scene.client(scene.faulty(write=script))
+    assert failure(lambda: client.write(own, n=1)) == "unknown"
+    assert failure(lambda: client.do("settle")) == "too_old"
+    found, history = client.do("find_in_stream"), [*scene.history(own)]
+    assert found == ([None] if fault is lose_call else [history[1]])
+
+
+def test_calls_leave_gateways_that_are_down_or_silent(scene: Scene, own: str) -> None:
+    ended, down = threading.Event(), scene.stack.enter_context(Port())
+    scene.stack.callback(ended.set)
+    silent = scene.faulty(other=lambda _: ended.wait() and None)
+    client = scene.client(f"127.0.0.1:{down.number},{silent}", scene.direct("west-1"))
+    assert {client.write(own, n=1): client.get(own)} == scene.history(own)
+
+
+def test_a_bookmark_is_honoured_by_leaving_a_region_that_is_cut_off(scene: Scene, own: str) -> None:
+    central = scene.direct("central-1")
+    writer, reader = scene.client(central), scene.client(scene.direct("west-1"), central)
+    with scene.demo.fault("cut", "west"):
+        writer.write(own, n=1)
+        reader.do("join", bookmark=writer.do("bookmark"))
+        assert reader.get(own) == 1
+
+
+def test_a_watch_that_keeps_breaking_neither_skips_nor_repeats(scene: Scene, own: str) -> None:
+    faults = itertools.cycle([cut_answer, forward, lose_answer, refuse, forward])
+    regions = [
+        scene.faulty(it, watch=lambda call: next(faults)(call)) for it in ("east-1", "west-1")
+    ]
+    start = scene.set(own, n=0)
+    updates = [update(f"{own}{n}").set(filler="x" * 2_000) for n in range(30)]
+    written = sorted(settled(scene.bystander, lambda: scene.bystander.write_many(updates)))
+    client = scene.client(*regions)
+    assert client.do("watch", prefix=own, after=start, through=written[-1]) == written
+
+
+def test_a_transaction_reads_what_its_own_writes_will_leave(scene: Scene, own: str) -> None:
+    client, (a, b, c) = scene.client(), (own + it for it in "abc")
+    client.write(a, n=1, next=b)
+    client.write(c, n=7, old=True)
+    writes = [
+        ["set_from", a, "next", "first", 1],
+        ["add", a, "n", 2],
+        ["add", a, "n", 0.5],
+        ["copy", b, "n", a, "n"],
+        ["copy", b, "kept", c, "n"],
+        ["remove", c],
+        ["add", c, "n", 1],
+        ["set", a, "next", c],
+        ["set_from", a, "next", "second", 2],
+    ]
+    fields = [(b, "first"), (a, "n"), (b, "n"), (b, "kept"), (c, "n"), (c, "old"), (c, "second")]
+    seen = client.transact(*writes, *(["get", *it] for it in fields))["seen"]
+    assert seen == [client.get(*it) for it in fields] == [1, 3.5, 3.5, 7, 1, None, 2]
+
+
+def test_a_transaction_that_fails_writes_nothing(scene: Scene, own: str) -> None:
+    client, add = scene.client(), ["add", own, "n", 1]
+    written = client.write(own, n=1, name="text", most=2**63 - 1)
+    assert failure(lambda: client.transact(add, ["require_at_most", own, "n", 1])) == "declined"
+    assert failure(lambda: client.transact(add, ["expect", own, "n", 1])) == "aborted"
+    for name in "name", "most":
+        steps = add, ["add", own, name, 1], ["get", own, name]
+        assert failure(lambda steps=steps: client.transact(*steps)) == "declined"
+    assert scene.history(own) == {written: 1}
+    client.transact(["require_at_most", own, "n", 1], add)
+
+
+@pytest.mark.parametrize("step", [["increment"], ["get"], ["expect", 5]], ids=lambda it: it[0])
+def test_a_run_that_read_a_stale_value_is_run_again(scene: Scene, own: str, step: list) -> None:
+    def overtake(call: Call) -> bytes:
+        stale = call.forward()
+        scene.set(own, n=5)
+        return stale
+
+    client = scene.client(scene.faulty(read=Script(overtake)))
+    assert client.transact([step[0], own, "n", *step[1:]]) == {"seen": [5], "runs": 2}
+
+
+@pytest.mark.parametrize("pipelined", [False, True], ids=["turns", "chains"])
+def test_rivals_count_exactly_through_faults(scene: Scene, own: str, pipelined: bool) -> None:
+    """A chain's call that is lost leaves the next caller with a value that may never commit."""
+
+    def read(call: Call) -> bytes:
+        answer = call.forward()
+        pending.append(call.has_pending(answer))
+        return answer
+
+    def count(client: Driver) -> None:
+        while len(seen) < 24 or (pipelined and sum(pending) < 12 and len(seen) < 500):
+            try:
+                seen.extend(client.transact(["increment", own, "n"], pipelined=pipelined)["seen"])
+            except Failed as error:
+                assert str(error) == "contended"
+
+    seen, pending = [], []
+    faults = [forward] * 12 + [lose_call, lose_answer, doubt, refuse]
+    gateway = scene.faulty(read=read, transact=lambda call: random.choice(faults)(call))
+    with ThreadPool(6) as pool:
+        pool.map(count, [scene.client(gateway) for _ in range(6)])
+    assert sorted(it or 0 for it in seen) == [*range(len(seen))]
+    assert [*scene.history(own).values()] == [*range(1, len(seen) + 1)]
+    assert sum(pending) >= 12 if pipelined else not any(pending)
