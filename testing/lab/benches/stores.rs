@@ -54,7 +54,7 @@ fn measure(kind: StoreKind, freight: &Freight, folds: u32, speed: u32) {
     let save = || store.save_urgency() >= SaveUrgency::Due && store.save().map(|()| true).unwrap();
     let elsewhere = || cpu_time(ClockId::ProcessCPUTime) - cpu_time(ClockId::ThreadCPUTime);
     let before = elsewhere();
-    let (applying, lag) = thread::scope(|scope| {
+    let (applying, stalled, lag) = thread::scope(|scope| {
         scope.spawn(|| repeat(&save));
         scope.spawn(|| repeat(&|| store.compact(None).unwrap()));
         let fed = feed(store, freight, folds, speed);
@@ -64,17 +64,19 @@ fn measure(kind: StoreKind, freight: &Freight, folds: u32, speed: u32) {
     });
     let each = |seconds: f64| seconds * 1e6 / (u64::from(folds) * WRITES_PER_FOLD) as f64;
     println!(
-        "{kind}: {:.2} µs to apply a write, and {:.2} to save and compact it; at most {lag:.0?} behind",
+        "{kind}: {:.2} µs to apply a write, and {:.2} to save and compact it; \
+         stalled by saves for {stalled:.1?}, and at most {lag:.1?} behind",
         each(applying),
         each(elsewhere() - before),
     );
 }
 
-/// Returns the seconds of CPU time that the applies took, and the longest that a fold waited.
-fn feed(store: &dyn Store, freight: &Freight, folds: u32, speed: u32) -> (f64, Duration) {
+/// Returns the seconds of CPU time that the applies took, how long they waited for saves in all, and
+/// the longest that a fold waited.
+fn feed(store: &dyn Store, freight: &Freight, folds: u32, speed: u32) -> (f64, Duration, Duration) {
     let popularity = Zipfian::new(freight.count(Shipment), 0.9).unwrap();
     let (rng, began) = (&mut Pcg64Mcg::seed_from_u64(1), Instant::now());
-    let (mut spent, mut lag) = (0.0, Duration::ZERO);
+    let (mut spent, mut stalled, mut lag) = (0.0, Duration::ZERO, Duration::ZERO);
     for nth in 1..=folds {
         let (after, time) = (store.applied().position, FOLD * nth);
         let entry = |position| {
@@ -98,12 +100,13 @@ fn feed(store: &dyn Store, freight: &Freight, folds: u32, speed: u32) -> (f64, D
         let before = cpu_time(ClockId::ThreadCPUTime);
         while store.save_urgency() == SaveUrgency::Full {
             thread::sleep(FOLD);
+            stalled += FOLD;
         }
         store.apply(store.applied().fold.next(), &batch).unwrap();
         spent += cpu_time(ClockId::ThreadCPUTime) - before;
         lag = lag.max(began.elapsed() - time / speed);
     }
-    (spent, lag)
+    (spent, stalled, lag)
 }
 
 fn cpu_time(clock: ClockId) -> f64 {
