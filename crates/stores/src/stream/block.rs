@@ -6,8 +6,8 @@
 
 use std::ops::Range;
 
-use meridian_model::codec::{self, DecodeError, Trailing};
-use meridian_model::{Bucket, Buckets, Date, Entry, Position, Region, RequestId, Write};
+use meridian_model::codec::{self, DecodeError, RawBytes, Trailing};
+use meridian_model::{Bucket, Buckets, Date, Entry, Key, Position, Region, RequestId, Write};
 use meridian_storage::varint;
 
 pub(super) const PARTITIONS: u8 = 16;
@@ -24,8 +24,8 @@ pub(super) struct EventBlock {
     bytes: usize,
 }
 
-/// A write, with its entry's origin, id and time.
-type StoredWrite = (Write, Region, Option<RequestId>, Trailing<Date>);
+/// A write's entity, removal and changes, with its entry's origin, id and time.
+type StoredWrite<'a> = (Key, bool, RawBytes<'a>, Region, Option<RequestId>, Trailing<Date>);
 
 /// An encoded write. Its entity comes first, so the rest is decoded only if that matches.
 pub(super) struct EventRecord<'a> {
@@ -42,7 +42,11 @@ impl<'a> EventRecord<'a> {
         self.bytes.len()
     }
 
-    pub(super) fn decode(&self) -> Result<StoredWrite, DecodeError> {
+    pub(super) fn write(&self) -> Result<Write, DecodeError> {
+        codec::decode_prefix(self.bytes)
+    }
+
+    pub(super) fn decode(&self) -> Result<StoredWrite<'a>, DecodeError> {
         codec::decode(self.bytes)
     }
 }

@@ -2,9 +2,10 @@
 
 use std::ops::ControlFlow;
 
-use meridian_model::codec::Trailing;
+use bytes::Bytes;
+use meridian_model::codec::{RawBytes, Trailing};
 use meridian_model::query::{ChangeEvent, KeyFilter, QueryAnswer, QueryBudget, QueryError};
-use meridian_model::{Buckets, Position, cost, limits};
+use meridian_model::{Buckets, Changes, Position, Write, cost, limits};
 
 use super::block::EventBlock;
 use crate::{AnswerError, AnswerResult, ITEM_WORK, QueryMeter};
@@ -17,6 +18,9 @@ pub(super) struct EventPage<'a> {
     limit: usize,
     newest: Position,
     entries: Vec<ChangeEvent>,
+    /// The changes of all their writes, and where each ends. The writes get slices of it at the end.
+    changes: Vec<u8>,
+    ends: Vec<usize>,
     bytes: usize,
     after: Position,
     /// The page has every match through here.
@@ -31,8 +35,20 @@ impl<'a> EventPage<'a> {
         (after, newest): (Position, Position),
     ) -> Self {
         let buckets = filter.possible_buckets();
-        let (limit, entries) = (limit.max(1) as usize, Vec::new());
-        Self { filter, meter, buckets, limit, newest, entries, bytes: 0, after, through: after }
+        let (limit, (entries, changes, ends)) = (limit.max(1) as usize, Default::default());
+        Self {
+            filter,
+            meter,
+            buckets,
+            limit,
+            newest,
+            entries,
+            changes,
+            ends,
+            bytes: 0,
+            after,
+            through: after,
+        }
     }
 
     /// Adds the matches in `block` that are after `after`. Earlier ones have been added already.
@@ -57,7 +73,11 @@ impl<'a> EventPage<'a> {
             }
             self.bytes += cost::ATTRIBUTE_OVERHEAD + record.bytes();
             self.meter.spend(ITEM_WORK + record.bytes()).and(self.meter.hold(self.bytes))?;
-            let (write, origin, id, Trailing(time)) = record.decode()?;
+            let (entity, removed, RawBytes(changes), origin, id, Trailing(time)) =
+                record.decode()?;
+            self.changes.extend_from_slice(changes);
+            self.ends.push(self.changes.len());
+            let write = Write { entity, removed, changes: Changes::default() };
             match self.entries.last_mut().filter(|_| !is_new) {
                 Some(entry) => entry.writes.push(write),
                 None => self.entries.push(ChangeEvent {
@@ -88,6 +108,12 @@ impl<'a> EventPage<'a> {
             Err(error) => return Err(error),
         };
         self.entries.pop_if(|unfinished| unfinished.position > through);
+        self.changes.shrink_to_fit();
+        let (changes, mut start) = (Bytes::from(self.changes), 0);
+        for (write, end) in self.entries.iter_mut().flat_map(|it| &mut it.writes).zip(self.ends) {
+            write.changes = Changes::from_bytes(changes.slice(start..end))?;
+            start = end;
+        }
         Ok(QueryAnswer::Events { entries: self.entries, through })
     }
 }

@@ -223,8 +223,8 @@ impl Memtable {
             let (segments, start) = (memtable.sorted(), start.clone());
             segments.into_iter().rev().map(move |segment| {
                 let left = memtable.count_before(&segment, &start)..segment.len();
-                Box::new(MemtableReader { memtable: Arc::clone(&memtable), length, segment, left })
-                    as _
+                let (memtable, scratch) = (Arc::clone(&memtable), Default::default());
+                Box::new(MemtableReader { memtable, length, segment, left, scratch }) as _
             })
         })
     }
@@ -290,6 +290,7 @@ struct MemtableReader {
     length: usize,
     segment: Arc<Vec<SortEntry>>,
     left: Range<usize>,
+    scratch: (BlockBuilder, Vec<u8>),
 }
 
 impl BlockSource for MemtableReader {
@@ -299,9 +300,10 @@ impl BlockSource for MemtableReader {
         }
         let (memtable, entries) = (&*self.memtable, self.segment[self.left.clone()].iter());
         // The records are scattered. Reading all the headers first overlaps the cache misses.
-        let records =
-            Vec::from_iter(entries.take(BLOCK_RECORDS).map(|it| memtable.record(it.at as usize)));
-        let (mut builder, mut buffer) = (BlockBuilder::default(), Vec::new());
+        let records: smallvec::SmallVec<[_; BLOCK_RECORDS]> =
+            entries.take(BLOCK_RECORDS).map(|it| memtable.record(it.at as usize)).collect();
+        let (builder, buffer) = &mut self.scratch;
+        builder.restart();
         block.clear();
         for record in records {
             self.left.start += 1;
@@ -310,7 +312,7 @@ impl BlockSource for MemtableReader {
             }
             let value_from = 8 * words(record.key_bytes);
             let length = value_from + record.value_bytes.unwrap_or(0);
-            let both = memtable.arena.read(record.key_at, length, &mut buffer);
+            let both = memtable.arena.read(record.key_at, length, buffer);
             let value = record.value_bytes.map(|_| &both[value_from..]);
             let key = &both[..record.key_bytes];
             builder.push(RowChange { key, version: record.version, value }, block);
