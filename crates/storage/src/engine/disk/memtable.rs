@@ -215,14 +215,15 @@ impl Memtable {
         Ok(ControlFlow::Continue(()))
     }
 
-    /// A snapshot of the rows from `start` on, newest segment first. Sorting is deferred until the
+    /// A snapshot of the rows in `range`, newest segment first. Sorting is deferred until the
     /// first segment is read, so taking the snapshot is quick.
-    pub(super) fn streams(self: &Arc<Self>, start: Slice) -> impl BlockSources + use<> {
+    pub(super) fn streams(self: &Arc<Self>, range: Range<Slice>) -> impl BlockSources + use<> {
         let (memtable, length) = (Arc::clone(self), self.length.load(Acquire));
         std::iter::once(memtable).flat_map(move |memtable| {
-            let (segments, start) = (memtable.sorted(), start.clone());
+            let (segments, range) = (memtable.sorted(), range.clone());
             segments.into_iter().rev().map(move |segment| {
-                let left = memtable.count_before(&segment, &start)..segment.len();
+                let edge = |key| memtable.count_before(&segment, key);
+                let left = edge(&range.start)..edge(&range.end);
                 let (memtable, scratch) = (Arc::clone(&memtable), Default::default());
                 Box::new(MemtableReader { memtable, length, segment, left, scratch }) as _
             })
@@ -321,5 +322,26 @@ impl BlockSource for MemtableReader {
             }
         }
         Ok(Some(Slice::default()))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_range_copies_no_row_beyond_its_end() {
+        let (memtable, mut block) = (Arc::new(Memtable::default()), Vec::new());
+        for (key, bytes) in [(b"a", 10), (b"b", 100_000)] {
+            memtable.write(RowChange {
+                key,
+                version: Position::ZERO,
+                value: Some(&vec![0; bytes]),
+            });
+        }
+        let mut source = memtable.streams(Slice::from("a")..Slice::from("b")).next().unwrap();
+        assert!(source.next_block(&mut block).unwrap().is_some());
+        assert!((10..100).contains(&block.len()), "{} bytes", block.len());
+        assert!(source.next_block(&mut block).unwrap().is_none());
     }
 }

@@ -159,11 +159,11 @@ fn all_keys() -> Range<Slice> {
 }
 
 /// A snapshot of `memtables`.
-fn streams_of<'a, L>(memtables: L, start: &Slice) -> impl BlockSources + use<L>
+fn streams_of<'a, L>(memtables: L, range: &Range<Slice>) -> impl BlockSources + use<L>
 where
     L: Iterator<Item = &'a Arc<Memtable>>,
 {
-    Vec::from_iter(memtables.map(|memtable| memtable.streams(start.clone()))).into_iter().flatten()
+    Vec::from_iter(memtables.map(|memtable| memtable.streams(range.clone()))).into_iter().flatten()
 }
 
 impl DiskEngine {
@@ -217,7 +217,7 @@ impl DiskEngine {
         // A flush without metadata is holding up a bulk load.
         let priority = || WritePriority::normal_if(metadata.is_none() || self.is_behind());
         let mut writer = TableWriter::new(ssts, &priority);
-        let mut changes = MergeIterator::new(streams_of(sealed.iter().rev(), &Slice::default()));
+        let mut changes = MergeIterator::new(streams_of(sealed.iter().rev(), &all_keys()));
         while let Some(change) = changes.advance()? {
             writer.write(change)?;
         }
@@ -268,8 +268,7 @@ impl Engine for DiskEngine {
         }
         let (lsm, range) = (Arc::clone(&self.shared.version()), start.into()..end.into());
         let runs = Vec::from_iter(lsm.runs.values().rev().map(|run| run.stream(&range)));
-        MergeIterator::new(streams_of(lsm.memtables(), &range.start).chain(runs))
-            .rows(range.end.clone())
+        MergeIterator::new(streams_of(lsm.memtables(), &range).chain(runs)).rows(range.end.clone())
     }
 
     fn approximate_rows(&self) -> u64 {
