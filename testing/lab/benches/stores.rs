@@ -1,5 +1,5 @@
 //! What one copy of a store spends on a write, and how far behind it falls:
-//! `cargo bench -p meridian-lab --bench stores -- KIND SHIPMENTS SECONDS SPEED`.
+//! `cargo bench -p meridian-lab --bench stores -- KIND SHIPMENTS SECONDS SPEED MIB`.
 //!
 //! The copy is fed an eighth of the peak's plain writes, on a real disk, while a second thread saves
 //! and a third compacts. With a `SPEED` above 1, the log's time runs that much faster than the clock.
@@ -27,17 +27,19 @@ const FIRST_POSITION: Position = Position(400_000_000_000_000);
 
 fn main() {
     let arguments = Vec::from_iter(std::env::args().skip(1).filter(|it| it != "--bench"));
-    let number = |nth: usize, usual| arguments.get(nth).map_or(usual, |it| it.parse().unwrap());
+    let number =
+        |nth: usize, usual: u32| arguments.get(nth).map_or(usual, |it| it.parse().unwrap());
     let is_wanted = |kind: &StoreKind| arguments.first().is_none_or(|it| *it == kind.to_string());
     let freight = Freight::new(Recipe::new(1, number(1, 1_000_000).into(), 1)).unwrap();
+    let tuning = Tuning::within((number(4, 1_024) as usize) << 20);
     for kind in StoreKind::ALL.into_iter().filter(is_wanted) {
-        measure(kind, &freight, 100 * number(2, 30_u32), number(3, 1));
+        measure(kind, tuning, &freight, 100 * number(2, 30), number(3, 1));
     }
 }
 
-fn measure(kind: StoreKind, freight: &Freight, folds: u32, speed: u32) {
+fn measure(kind: StoreKind, tuning: Tuning, freight: &Freight, folds: u32, speed: u32) {
     let (folder, regions) = (tempfile::tempdir_in("/var/tmp").unwrap(), vec!["east".into()]);
-    let (buckets, attributes, tuning) = (Buckets::ALL, Attributes::freight(), Tuning::default());
+    let (buckets, attributes) = (Buckets::ALL, Attributes::freight());
     let spec = StoreSpec { kind, buckets, attributes, regions, tuning };
     let store = &*meridian_stores::open(&spec, Medium::Folder(folder.path())).unwrap();
     let dataset = meridian_lab::recipes().open(&freight.recipe().to_string()).unwrap();
