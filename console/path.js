@@ -40,6 +40,7 @@ const TROUBLES = {
   seeding: 're-seeding',
   held: 'held back',
   halted: 'disk is full',
+  full_shard: 'a store is full',
 };
 
 export function showPath(overview, isBusy) {

@@ -1,5 +1,7 @@
 # One flow control: credit that follows the queues
 
+Calls now go by [reported capacity](reported-capacity.md). Only backlogs still go by credit.
+
 **The problem.** Four mechanisms each guessed at overload from lateness. On 33 machines, one region had most of its updates
 refused for 7 to 29 s while its machines were half idle.
 

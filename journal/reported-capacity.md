@@ -1,6 +1,6 @@
-# Admission by reported capacity: built, measured and taken out again
+# Admission by reported capacity
 
-[A patch](reported-capacity.patch) has all of its last form, and [a second](reported-capacity-no-pacer.patch) removes the leaders' pacer too. It was reverted, because on real processes the first form refused loads that fit, and the last served a flood worse than credit does.
+It took three forms. On real processes the first refused loads that fit, and the second served a flood worse than credit did, so it was reverted. The third is in [`flow`](../crates/flow/src/lib.rs).
 
 **The problem.** [Credit](flow-control.md) saw only how old a queue was, so it started unlimited and overshot, and each bottleneck gained a corrector.
 An independent review counted twelve mechanisms, and a transaction could meet admission four times.
@@ -12,12 +12,12 @@ An independent review counted twelve mechanisms, and a transaction could meet ad
 In the simulator, key-value stores that can apply 1,320 writes a second were measured at 1,270 to 1,380 while 74 to 92% busy. Probing for more
 took the figure as high as 1,900 for a moment, with a queue under 25 ms.
 
-Stores time themselves, from having a record to having applied it. Hubs and stripes are told their thread's processor time and its wait for a core.
+Stores timed themselves, from having a record to having applied it. Hubs and stripes were told their thread's processor time and its wait for a core.
 
 **On real processes it is not good.** Fixed costs and waits for a core made hubs 99% busy at a few hundred calls a second, with a queue of 12 ms. An independent review saw their capacity
 put at 86 to 200 a second, a quarter of a light load's writes refused, and an import take over 180 s where it had taken 2.4. We had checked the measurement only in the simulator, whose stores have no fixed costs. That was the mistake.
 
-## The last form: an estimate falls only under a standing queue
+## The second form: an estimate falls only under a standing queue
 
 The import then took 2 s. On a quiet 32-core machine, three alternating runs each, with no breach:
 
@@ -33,7 +33,48 @@ The import then took 2 s. On a quiet 32-core machine, three alternating runs eac
 So where cores are shared, **priority is upside down**: writes went on while reads were refused and stores lagged by 3 to 5 s. We think that is because classes are ordered only within one resource, and a
 machine's cores are no resource; and because the median region hides a starved one. Six simulated tests failed too, most of them from the larger overshoot.
 
-Next: make a machine's cores a resource that reads and writes both claim, measured by processor time alone, and let each class have its own target delay. Try it on real processes before anything else.
+## The third form
+
+- **Only stores divide by busy time, and it is the processor time of their applies alone.** That has no fixed part, and no wait for a core. A thread's busy share now only says whether a queue is the thread's fault.
+- **Cores are a resource that every call claims.** Its queue is the sum of a transaction's waits, and counts only while the gateways' threads are busy.
+- **Each class has its own estimate and target delay on each resource,** so writes yield while transactions are still unlimited.
+- **Stores go by the best region,** as promise 20 says. The others go by the median one.
+
+It was developed on real processes: `overload.py --cores 4 --seconds 8 flood`, with a dev build on a busy machine. One run each, so only large differences mean anything.
+
+| capacity | | cold transactions that failed | updates acked | reads refused |
+|---|---|---|---|---|
+| 0.04 | credit | 29 | 186% | 0 |
+| | cores, by the stages' own queues | 724 | 176% | 3,502 |
+| 0.05 | credit | 1,271 | 117% | 1,139 |
+| | cores, and **the median get's time** as one more stage | 132 | 101% | 0 |
+| | the same, with writes' target at 80 ms and not 50 | 625 | 115% | 1 |
+| | at 50 ms again, on a busier machine | 458 | **39%** | 0 |
+
+The stages' own queues were under 50 ms while one region's gets took seconds. A gateway has only 256 gets at a shard, so a store that lags by 300 ms caps them. What a transaction suffers has to be measured where it suffers it.
+In the last line the other classes alone kept the queue over the writes' target, and writes fell to their floor of a twentieth. That freed little, since refusing them and their retries takes the cores too. Their floor there is now three tenths.
+
+Release builds, on a 32-core machine of their own, alternating. Its host was busy: the last row is how long its cores waited in each round of runs.
+
+| | credit | the third form |
+|---|---|---|
+| the flood at 0.07 on 4 cores: cold transactions that failed | 15,443; 2,364; 707 | 796; 2,196; 894 |
+| updates acked in it | 42; 106; 80% | 87; 78; 79% |
+| the least share of a region | 28; 26; 28% | 31; 33; 30% |
+| reads refused | 41,455; 10,919; 4,018 | 11,475; 18,531; 22,357 |
+| updates failed before the flood, at 70% | in every run | in none |
+| with writes' target at 90 ms: cold transactions that failed | | 13,519; 5,265; 5,681 |
+| `peak.toml` at 0.3 on 24 cores: writes refused | 4,124; 0; 0 | 0; **88,641**; 0 |
+| how late the load generator itself ran | 954; 348; 19 ms | 103; 1,955; 97 |
+| cores | 18.5; 17.3; 18.0 | 17.7; 15.9; 17.7 |
+| waits for the host | 44; 30; 3 s | 23; 85; 21, in rounds half as long again |
+
+So a flood is served about as well as in credit's better runs, and more evenly. The run with refusals at 0.3 was starved by its host. These runs came before the last small changes: a gateway's part of the floor is granted unasked, and transactions are never cut by more than half.
+
+In the simulator, transactions at three times the stores' capacity get 81 to 82% of it in their worst 3 s (three seeds), and about half on one shared core.
+
+**The leaders' pacer is gone.** An import of 3,000 rows of 300 attributes took 13.8 s with it, and 2.6 without. Heavy requests still stop short of the leaders' hard limits, so they cannot get light ones refused.
+Thirty texts of 200,000 words at first went in at 3.6 million words a second, before indexes that take 2 million. Each gateway's first second's worth was free, which squeezed their staggered starts together.
 
 ## What the earlier forms gained in the simulator
 
@@ -64,7 +105,7 @@ caps that count at 81% while the stores stay full. On a shared core, we think th
 ## What failed
 
 - *Spare capacity only after every class had been served.* Near capacity, transactions then had no slack. Each class now counts what those below it use as spare.
-- *A link that starts at 16 MB a second for each stripe* let a flood keep a bystander waiting 1.12 s. At 4 MB it is under 1 s.
+- *A link that starts at 16 MB a second for each stripe* let a flood keep a bystander waiting 1.12 s. At 3 MB it was 0.94 to 1.10 s over three seeds, and at 1 MB it is 0.54 to 0.81.
 - *Not timing the blocks of a cut.* A rejoin over a slow link then did not end in time. Their wait is now excused by an amount that shrinks.
 - *One class for a call on every resource.* Transactions with much text starved plain writes of the index. Text is now bulk there.
 - *One limit in flight for all heavy sizes* let megabytes keep out smaller changes.
@@ -72,8 +113,8 @@ caps that count at 81% while the stores stay full. On a shared core, we think th
   A resource that nobody uses now keeps its starting rate, and an estimate falls only gradually while there is no queue.
 - *An exponential average of usage* kept refusing for too long after a flood whose verdicts came in bunches. A plain mean of five rounds does not.
 
-**On a shared core `done / busy` can spiral down.** The hubs stay busy however little they are given, so each cut lowers the next estimate. The estimate is
-now at least what the resource was lately seen to do. Capacity served in the worst 3 s of that scenario, on one seed, so differences of ten points mean little:
+**On a shared core `done / busy` could spiral down.** The hubs stay busy however little they are given, so each cut lowers the next estimate. The second form's estimate was
+at least what the resource was lately seen to do. Capacity served in the worst 3 s of that scenario, on one seed, so differences of ten points mean little:
 
 | that memory fades each round by | hubs' target 50 ms | 120 ms |
 |---|---|---|
@@ -82,8 +123,5 @@ now at least what the resource was lately seen to do. Capacity served in the wor
 | 0.997 | 48% | 45% |
 
 ## Not done
-
-The leaders' pacer stays. Without it, thirty texts of 200,000 words went in at up to 5 million words a second before an index of unlimited speed, and at up to 3.2 million before one that
-takes 2. The ramp from idle and the probe multiply each other, which must be mended first.
 
 Backlogs, seeding and replay still go by credit. Costly queries still restart under larger budgets, and have their own slots and preemption.

@@ -1,5 +1,7 @@
 # Distant transactions expire under heavy load
 
+**Since [the one flow control](../reported-capacity.md):** the conflict window is a resource whose capacity is known in advance, so `distant_transactions_commit_as_a_flood_begins` passes. A backlog's merge can still fill it. The rest of this page describes the code before it.
+
 ## How it showed
 
 [An earlier entry](../leadership.md) foresaw it. In the simulator, west is 2 s from the others, and plain writes fill a scaled-down window in 1 s. A cold

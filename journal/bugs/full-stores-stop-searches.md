@@ -1,5 +1,7 @@
 # Writes go on when no copy of a store has room, and then no search is answered
 
+**Since [the one flow control](../reported-capacity.md):** fixed, in the first of the two ways below. Stores report once only their reserve is left, and go on applying until half of that has gone. A disk that something else fills at a stroke gives no such notice: a write taken in the next third of a second still stops that shard's queries until there is room. The rest of this page describes the code before it.
+
 ## How it showed
 
 In an independent review, two floods filled the 1 GB node that held each region's only index and archive. Commits went on, but searches and histories got no answer

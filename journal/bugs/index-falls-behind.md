@@ -1,5 +1,7 @@
 # One client's text stops everybody's searches
 
+**Since [the one flow control](../reported-capacity.md):** fixed. Every write claims the resource `index_apply`, and is slowed once every running copy of a shard is too slow, as promise 20 now allows. `writes_that_every_index_is_too_slow_for_stop_no_search` passes. The rest of this page describes the code before it.
+
 ## How it showed
 
 An independent review wrote light writes of varied text for a few seconds. All were acked, and every search in every

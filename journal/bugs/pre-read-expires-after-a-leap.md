@@ -1,5 +1,7 @@
 # A transaction expired because its region had only just caught up
 
+**Since [the one flow control](../reported-capacity.md):** fixed. A transaction waits before its pre-read, and one that has grown old meanwhile is repeated once. `a_read_is_checked_once_more_if_the_head_leaps_during_the_check` passes. The rest of this page describes the code before it.
+
 ## How it showed
 
 In simulator seed 750081567, a region caught up after 25 s of faults. Two milliseconds later its gateway was sent a transaction with old reads, and the verdict was `expired`, though nothing held it up on its way.

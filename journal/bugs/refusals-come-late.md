@@ -1,5 +1,7 @@
 # A call that passes two queues is refused later than documented
 
+**Since [the one flow control](../reported-capacity.md):** the host's queue is gone, and a call has one deadline for all its waits. `a_flood_of_writes_is_refused_in_time_on_a_starved_core` passes. Time in sockets still comes on top, and has not been measured again. The rest of this page describes the code before it.
+
 ## How it showed
 
 Under overload a call [is refused](../../docs/guide/api.md#overload) after 1.6 s, or half its timeout. In independent reviews, writes in a flood were refused after as much as 2.26 s.

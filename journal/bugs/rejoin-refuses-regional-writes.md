@@ -1,5 +1,7 @@
 # A region that rejoins can refuse nearly all its `regional` writes
 
+**Since [the one flow control](../reported-capacity.md):** both causes below are gone, with the window and the credit. A rejoining region's writes are limited only if its backlog stops shrinking, or most open regions are short of cores. The run on ten cores has not been repeated, so the issue stays listed. The rest of this page describes the code before it.
+
 ## How it showed
 
 [`cut-one-machine.toml`](../fault-runs.md#the-three-failures-on-few-cores), unscaled, on ad07341, with ten cores for the nine nodes and the generator together. That gives each node one thread.

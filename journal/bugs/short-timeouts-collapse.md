@@ -1,5 +1,7 @@
 # Commits collapse in a flood of transactions with short timeouts
 
+**Since [the one flow control](../reported-capacity.md):** fixed. The hubs' queue is held to 120 ms, and a call waits for at most a third of its timeout. `a_flood_of_transactions_with_timeouts_of_300_ms_is_served` passes. The rest of this page describes the code before it.
+
 ## How it showed
 
 An independent review offered one gateway 3,000 transactions a second, each with a timeout of 500 ms, on a simulated clock. Its log took 1,000 a second, and reported no queue. After the first second, no verdict came in time.

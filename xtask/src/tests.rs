@@ -26,6 +26,7 @@ const PURE: &[&str] = &[
     "freight",
     "formats",
     "api",
+    "flow",
     "protocol",
     "model",
 ];

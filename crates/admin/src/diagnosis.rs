@@ -130,7 +130,7 @@ impl From<Trouble> for Cause {
             Trouble::Restored => Self::Restored,
             Trouble::Uncompared => Self::Uncompared,
             Trouble::OverBudget => Self::OverBudget,
-            Trouble::LowOnDisk | Trouble::Halted => Self::FullDisk,
+            Trouble::LowOnDisk | Trouble::Halted | Trouble::FullShard => Self::FullDisk,
             Trouble::CutOff => Self::CutOff,
             Trouble::Leaderless => Self::Leaderless,
             Trouble::Behind => Self::Backlog,

@@ -124,6 +124,7 @@ fn status(cluster: &Cluster, index: usize, count: u64) -> NodeStatus {
             relayed: Vec::new(),
             disk_pressure,
             hottest: Vec::new(),
+            resources: Vec::new(),
         }),
         Peer::Stripe { .. } => Status::Stripe(StripeStatus {
             relayed: Vec::new(),
@@ -152,6 +153,8 @@ fn status(cluster: &Cluster, index: usize, count: u64) -> NodeStatus {
         }
         Peer::Gateway { .. } => Status::Gateway(GatewayStatus {
             admitting: 0,
+            has_full_shard: false,
+            refused: Vec::new(),
             queue: Default::default(),
             health,
             head: mark.position,

@@ -140,16 +140,13 @@ impl ConflictWindow {
         self.ends[self.outside(fifth).saturating_sub(1)].watermark.position
     }
 
-    /// The most weight a second that leaves the window long enough for a region at this distance, if the
-    /// log is growing at four fifths of that or more. A window that is short in time is not worth it.
-    pub fn approached_rate(&self, round_trip: Duration) -> Option<u64> {
-        let needed = ROUND_TRIPS * round_trip.min(MAX_ROUND_TRIP);
-        let part = WindowSize { time: Duration::MAX, weight: self.size.weight / 5 * 2 };
-        let before = self.outside(part).checked_sub(1)?;
-        // The horizon has no time, so the next fold's stands in for it.
-        let is_fast = self.last().time - self.ends.get(before.max(1))?.time < needed / 2;
-        (is_fast && self.size.time >= ROUND_TRIPS * MAX_ROUND_TRIP)
-            .then(|| (self.size.weight as f64 / needed.as_secs_f64()) as u64)
+    /// The most weight a second that leaves the window long enough for a region at this distance. A
+    /// window that is short in time is not worth a limit.
+    pub fn allowed_rate(&self, round_trip: Duration) -> f64 {
+        if self.size.time < ROUND_TRIPS * MAX_ROUND_TRIP {
+            return f64::INFINITY;
+        }
+        self.size.weight as f64 / (ROUND_TRIPS * round_trip.min(MAX_ROUND_TRIP)).as_secs_f64()
     }
 
     /// How many folds end more than `size` before the last.

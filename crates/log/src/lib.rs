@@ -25,7 +25,6 @@ mod keys;
 mod layout;
 mod merge_lag;
 mod merger;
-mod pacer;
 mod sequencer;
 mod stripe;
 mod undecided;

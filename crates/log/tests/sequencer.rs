@@ -118,16 +118,16 @@ impl SequencerHarness {
 }
 
 #[test]
-fn heavy_proposals_are_logged_at_a_fixed_rate_and_light_ones_at_once() {
-    let (mut leader, mut logged) = (SequencerHarness::elected(), 0);
-    for _ in 0..2_000 {
+fn a_flood_of_heavy_proposals_fills_every_block_and_delays_light_ones_by_only_a_few() {
+    let (mut leader, mut logged) = (SequencerHarness::elected(), Vec::new());
+    for _ in 0..200 {
         (0..10).for_each(|_| leader.submit(1 << 20));
         leader.submit(500);
-        let budgets = leader.step();
-        assert!(budgets.contains(&500));
-        logged += budgets.iter().filter(|budget| **budget > 500).count();
+        logged.extend(leader.step());
     }
-    assert_eq!(logged, 81, "the first at once, and then ten seconds' worth");
+    let light = logged.iter().filter(|budget| **budget == 500).count();
+    // Each step seals two blocks, which hold two heavy ones each.
+    assert!(light >= 196 && logged.len() - light >= 796, "{light} of {}", logged.len());
 }
 
 #[test]

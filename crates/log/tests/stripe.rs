@@ -160,10 +160,11 @@ fn a_stripe_grows_only_so_far_while_nothing_is_sealed() {
     assert_eq!((leader.answers(), leader.log.awaits_seal()), (vec![], false));
 }
 
-/// For ten seconds, with the blocks keeping up or with none at all.
+/// With the blocks keeping up or with none at all. Each step commits one batch, which holds one
+/// heavy write and one light, so a few are still queued at the end.
 #[test]
-fn heavy_writes_are_taken_at_a_fixed_rate_and_never_get_light_ones_refused() {
-    for (stripes, is_sealed, heavy) in [(1, true, 67), (24, true, 21), (1, false, 16)] {
+fn heavy_writes_fill_every_batch_and_never_get_light_ones_refused() {
+    for (stripes, is_sealed, logged) in [(1, true, 394), (24, true, 394), (1, false, 223)] {
         let mut leader = StripeHarness::among(stripes);
         for _ in 0..200 {
             (0..2).for_each(|_| leader.write(Ack::Global, 1 << 20));
@@ -174,7 +175,7 @@ fn heavy_writes_are_taken_at_a_fixed_rate_and_never_get_light_ones_refused() {
             }
         }
         leader.commit();
-        assert_eq!((leader.log.length().writes.0, leader.answers()), (200 + heavy, vec![]));
+        assert_eq!((leader.log.length().writes.0, leader.answers()), (logged, vec![]));
     }
 }
 

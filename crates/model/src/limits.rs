@@ -34,7 +34,7 @@ pub const UNICODE_SEARCH_BYTES: usize = 4 << 10;
 pub const PREFIXES: usize = 32;
 /// Calls that one token's holder may have in progress at one gateway.
 pub const CALLS: usize = 25_000;
-/// Calls of one kind that may wait for credit at one gateway, besides one from each session.
+/// Calls of one kind that may wait for a resource at one gateway, besides one from each session.
 pub const QUEUED_CALLS: usize = 16_000;
 /// A rejection's list of conflicts stops once their keys and names pass this, so that all of it can
 /// be remembered for a resend. Each conflict counts for [`CONFLICT_BYTES`] more.

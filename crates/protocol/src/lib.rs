@@ -9,6 +9,7 @@ pub mod dependencies;
 pub mod disk;
 mod fitness;
 pub mod flat;
+mod flow;
 pub mod hop;
 mod intervals;
 mod message;
@@ -26,6 +27,7 @@ mod unpacked;
 pub mod work;
 
 pub use fitness::{Advantage, Fitness, Obstacles};
+pub use flow::{Demand, FlowMessage, RegionFlow, Subscription};
 pub use intervals::{PeerCounts, SendIntervals};
 pub use message::{
     Agreement, AppendResult, CertifierProgress, ConflictProbe, CorrelationId, DenialReason, Detour,

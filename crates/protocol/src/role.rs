@@ -25,6 +25,10 @@ pub trait Role {
 
     fn status(&self, now: Instant) -> Status;
 
+    /// The host says how long the role's thread has had work in all, at least once a heartbeat. That
+    /// includes its other roles, and any wait for a core.
+    fn note_busy(&mut self, _now: Instant, _total: Duration) {}
+
     /// The founding that its state is from, once it has any. The host sends this with each of the
     /// role's messages.
     fn log(&self) -> Option<LogId> {

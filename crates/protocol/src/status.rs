@@ -3,6 +3,7 @@
 use std::fmt;
 use std::time::Duration;
 
+use meridian_flow::{Resource, ResourceStatus};
 use meridian_model::{BlockId, EntryCounts, Epoch, Index, Key, Name, Peer, Position, Stripe};
 use serde::{Deserialize, Serialize};
 
@@ -81,6 +82,7 @@ pub struct HubStatus {
     pub relayed: Vec<Peer>,
     pub disk_pressure: DiskPressure,
     pub hottest: Vec<Hotspot>,
+    pub resources: Vec<ResourceStatus>,
     pub ids: DedupStatus,
 }
 
@@ -205,12 +207,16 @@ pub struct GatewayStatus {
     pub restore: Option<meridian_model::Restore>,
     /// Calls in progress, but for watches that wait for a change.
     pub waiting: u64,
-    /// Of those, the heavy writes and transactions that wait for others.
+    /// Of those, the heavy writes and transactions that wait to be admitted.
     pub queued: u64,
-    /// And the light calls that wait for credit.
+    /// And the light calls that do.
     pub admitting: u64,
-    /// The queue delay that sets its [credit](crate::credit).
+    /// See [`meridian_flow::Grant::queue`].
     pub queue: Duration,
+    /// It refuses writes, since no copy of some shard has room for them.
+    pub has_full_shard: bool,
+    /// The calls that it has refused for want of each resource, since it started.
+    pub refused: Vec<(Resource, u64)>,
     /// The gets that it has sent to a second copy because the first was late, since it started.
     pub hedges: u64,
     pub undecided: Vec<Undecided>,
@@ -363,7 +369,9 @@ impl Status {
                 let in_cluster = (!stripe.backfilled).then_some(Trouble::Backfilling);
                 on_disk(stripe.disk_pressure).or(stripe.group.trouble()).or(in_log).or(in_cluster)
             }
-            Self::Gateway(gateway) => in_region(gateway.health),
+            Self::Gateway(gateway) => {
+                in_region(gateway.health).or(gateway.has_full_shard.then_some(Trouble::FullShard))
+            }
             Self::Store(store) => match store.activity {
                 StoreActivity::Following => {
                     in_log.or((!store.refilled).then_some(Trouble::Refilling))

@@ -21,6 +21,7 @@ pub enum Trouble {
     OverBudget,
     LowOnDisk,
     Halted,
+    FullShard,
     CutOff,
     Leaderless,
     Empty,
@@ -77,6 +78,9 @@ impl Trouble {
             }
             Self::LowOnDisk => ("low_on_disk", "is short of disk space"),
             Self::Halted => ("halted", "has stopped applying until its disk has room"),
+            Self::FullShard => {
+                ("full_shard", "refuses writes, since every copy of a shard is short of disk space")
+            }
             Self::CutOff => ("cut_off", "is cut off from the other regions"),
             Self::Leaderless => ("leaderless", "knows of no leader"),
             Self::Empty => ("empty", "has an empty disk, and no vote until it has caught up"),

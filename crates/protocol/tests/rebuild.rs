@@ -41,6 +41,7 @@ fn status(peer: Peer, epoch: Epoch, leader: Peer) -> Option<(Peer, Status)> {
         Peer::Hub { .. } => Status::Hub(HubStatus {
             ids: Default::default(),
             entries: Default::default(),
+            resources: Vec::new(),
             hottest: Vec::new(),
             health: RegionHealth::Open,
             sequencer: group(None),

@@ -39,7 +39,7 @@ impl CatchUpCredit {
     pub fn renew(&mut self, now: Instant, queue: Duration, is_awaited: bool) {
         let written_per_s = self.written.0 / self.written.1.max(HEARTBEAT).as_secs_f64();
         let speed = if is_awaited { SLOWEST_AWAITED } else { SLOWEST };
-        self.credit.renew(now, queue, 0.0);
+        self.credit.renew(now, queue);
         self.credit.raise_to(LEAST_BYTES_PER_S.max(speed * written_per_s));
     }
 

@@ -262,7 +262,7 @@ impl ReplayedRole {
             (Stimulus::Tick, _) => inputs.push(Input::Tick),
             (Stimulus::Call(request), Replayable::Gateway(gateway)) => {
                 self.calls += 1;
-                gateway.call(now, CallId(self.calls), request);
+                gateway.call(now, CallId(self.calls), Default::default(), request);
             }
             (Stimulus::Call(_), _) => unreachable!("only a gateway is called"),
         }

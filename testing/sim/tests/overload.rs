@@ -59,11 +59,10 @@ fn a_region_with_slow_stores_is_not_shed_and_slows_no_other() {
 /// As many as a light write may have.
 const WORDS: usize = 200;
 
-// Known issue: index-falls-behind.
 #[test]
-#[should_panic(expected = "the writes stopped a search")]
 fn writes_that_every_index_is_too_slow_for_stop_no_search() {
     let waited = run(even(0.1), even(0.8), 4, Some(Hiccup::SlowIndexes)).search.unwrap();
+    println!("the search took {waited:?}");
     assert!(waited < Duration::from_secs(1), "the writes stopped a search for {waited:?}");
 }
 
@@ -75,11 +74,13 @@ fn text_that_every_index_is_too_slow_for_stops_no_search() {
     assert!(waited < Duration::from_secs(1), "the writes stopped a search for {waited:?}");
 }
 
+/// The indexes apply a quarter of the capacity, and the transactions take a tenth.
 #[test]
-fn slow_indexes_hold_up_no_write_that_has_little_or_no_text() {
+fn writers_are_slowed_to_what_slow_indexes_can_apply_and_no_further() {
     for words in [0, 5] {
         let result = run_with_text(words, even(0.1), even(0.8), 4, Some(Hiccup::SlowIndexes));
-        assert!(result.refused == 0 && result.acked.iter().sum::<f64>() > 0.75);
+        assert!(result.acked.iter().sum::<f64>() > 0.13 && result.longest_afterwards < NORMAL);
+        assert!(result.search.unwrap() < Duration::from_secs(1));
     }
 }
 

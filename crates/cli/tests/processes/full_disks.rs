@@ -156,9 +156,7 @@ async fn one_full_disk_stops_nobody_and_two_give_refusals_until_there_is_room() 
 
 /// Each group keeps two replicas with room, so the logs go on. Either fix would pass: refusing the
 /// write, or searching at the position that the indexes have.
-// Known issue: full-stores-stop-searches.
 #[tokio::test]
-#[should_panic(expected = "a write that no index had room for has stopped every search")]
 async fn searches_go_on_when_every_copy_of_an_index_has_a_full_disk() {
     let demo = DemoProcess::with("--idle");
     let hosts = REGIONS.map(|region| {
@@ -179,6 +177,7 @@ async fn searches_go_on_when_every_copy_of_an_index_has_a_full_disk() {
     for node in &hosts {
         status_says(&demo, &format!("index/0 on {node} has stopped applying")).await;
     }
+    status_says(&demo, "on east-1 refuses writes, since every copy of a shard").await;
     east.ok("search", search.clone()).await;
     let write = json!({"entity": "probe", "set": {"status": "lost"}, "ack": "global"});
     let is_taken = eventually("the write is taken, or refused for lack of room", async || {

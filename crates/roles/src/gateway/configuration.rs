@@ -11,7 +11,6 @@ impl Gateway {
     pub(super) fn configure(&mut self, now: Instant, cluster: Arc<Cluster>) {
         self.drop_tail();
         self.queries.copies.configure(&cluster, self.me);
-        self.admission.index_pacer.configure(&cluster);
         self.cluster = cluster;
         for id in self.queries.stranded_tasks(&self.cluster) {
             self.resume(now, id, |gateway, task| {

@@ -1,15 +1,13 @@
-//! Which of the region's Raft groups are out of disk space.
+//! Which of the region's Raft groups are out of disk space, and whether any store's shard is.
 //!
 //! A leader's denial comes too late for `refused`, which promises that nothing was sent. So the
 //! hubs report disk pressure in advance, and a hub's last report stands if a full disk has stopped
 //! it.
 
-use meridian_model::api::Error;
 use meridian_model::{Cluster, Instant, Lane, Stripe};
 use meridian_protocol::DiskPressure::{self, Normal};
 use meridian_protocol::RegionMetadata;
 
-use super::unavailable;
 use super::view::REGION_METADATA_LIFE;
 
 #[derive(Clone, Default)]
@@ -19,35 +17,31 @@ struct HubDiskReport {
     stripes: Vec<DiskPressure>,
 }
 
-/// What each hub last said.
-pub(super) struct DiskPressureView(Vec<HubDiskReport>);
+pub(super) struct DiskPressureView {
+    /// What each hub last said.
+    hubs: Vec<HubDiskReport>,
+    pub(super) has_full_shard: bool,
+}
 
 impl DiskPressureView {
     pub(super) fn new(cluster: &Cluster) -> Self {
-        Self(vec![HubDiskReport::default(); cluster.lanes().len()])
+        Self { hubs: vec![HubDiskReport::default(); cluster.lanes().len()], has_full_shard: false }
     }
 
     pub(super) fn on_metadata(&mut self, now: Instant, lane: Lane, metadata: &RegionMetadata) {
         let (hub, stripes) = (metadata.disk_pressure, metadata.stripe_disk_pressure.clone());
-        self.0[lane.index()] = HubDiskReport { heard: now, hub, stripes };
+        self.hubs[lane.index()] = HubDiskReport { heard: now, hub, stripes };
     }
 
     /// For a write to `stripe`, or with `None` for a proposal. Both need the sequencer.
-    pub(super) fn require(&self, stripe: Option<Stripe>) -> Result<(), Error> {
-        if self.have_room(stripe) {
-            return Ok(());
-        }
-        Err(unavailable("this region's disks have no room for more writes"))
-    }
-
     pub(super) fn have_room(&self, stripe: Option<Stripe>) -> bool {
-        let latest = self.0.iter().map(|report| report.heard).max().unwrap_or_default();
+        let latest = self.hubs.iter().map(|report| report.heard).max().unwrap_or_default();
         let is_current = |report: &HubDiskReport| latest - report.heard < REGION_METADATA_LIFE;
         let sequencer =
-            DiskPressure::of_group(self.0.iter().map(|report| (report.hub, is_current(report))));
+            DiskPressure::of_group(self.hubs.iter().map(|report| (report.hub, is_current(report))));
         // All must agree, since one hub may have a stale report from a replica that it cannot hear.
         let is_full = |stripe: Stripe| {
-            let mut current = self.0.iter().filter(|report| is_current(report));
+            let mut current = self.hubs.iter().filter(|report| is_current(report));
             current.all(|it| it.stripes.get(stripe.index()).is_some_and(|it| *it != Normal))
         };
         sequencer == Normal && !stripe.is_some_and(is_full)

@@ -1,28 +1,16 @@
-//! Limits how many of the gateway's queries are at the stores at once.
+//! Limits how many of the gateway's costly queries are at the stores at once.
 //!
-//! A costly query's slot reserves memory for the largest answer of its [`QueryBudget`], before the
-//! answer is made. A light one's keeps its shard's queue short, so that overload does not make
-//! queries late, and so have them sent to every other copy too. The rest wait here, where they hold
-//! nothing and can be dropped at no cost, and where tokens take turns.
+//! A slot reserves memory for the largest answer of its [`QueryBudget`], before the answer is made.
+//! The rest wait here, where they hold nothing and can be dropped at no cost, and where tokens take
+//! turns.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Bound;
 use std::time::Duration;
 
 use meridian_model::query::QueryBudget;
-use meridian_model::{Instant, Key, StoreKind};
+use meridian_model::{Instant, Key};
 use meridian_protocol::{CorrelationId, Preemption};
-
-use super::copies::ShardId;
-use super::limit::ConcurrencyLimit;
-
-/// A key-value shard has fewer slots, down to this many, while every answer takes over the target.
-/// A fixed number would be too large for a starved store, or for many gateways.
-const FEWEST_SLOTS: usize = 32;
-/// Short of when a query is repeated, and over what a busy machine adds to any answer.
-const ANSWER_TARGET: Duration = Duration::from_millis(400);
-/// Slots are freed and granted in turn, so a shard counts as overloaded for this long after they ran out.
-const OVERLOADED_FOR: Duration = Duration::from_millis(500);
 
 /// Once the oldest has waited this long, the newest goes first (adaptive LIFO). So one that comes
 /// after a flood does not wait for all of it, and it is the flood that times out.
@@ -32,46 +20,25 @@ const BACKLOGGED_AFTER: Duration = Duration::from_millis(200);
 pub const SLOTS_BYTES: usize =
     bytes(QueryBudget::Medium) + bytes(QueryBudget::Heavy) + bytes(QueryBudget::Unlimited);
 
-const UNLIMITED: SlotClass = SlotClass::Costly(QueryBudget::Unlimited);
+const UNLIMITED: QueryBudget = QueryBudget::Unlimited;
 
 const fn bytes(budget: QueryBudget) -> usize {
-    SlotClass::Costly(budget).slots() * budget.bytes()
+    slots(budget) * budget.bytes()
 }
 
-#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
-pub(super) enum SlotClass {
-    Costly(QueryBudget),
-    /// Each shard has its own, so one that is down holds up no other.
-    Light(ShardId),
-    /// A light query for a transaction. So neither a flood of those nor one of reads stops the other.
-    PreRead(ShardId),
-}
-
-impl SlotClass {
-    /// `None` if it is costly.
-    pub(super) fn shard(self) -> Option<ShardId> {
-        match self {
-            Self::Light(shard) | Self::PreRead(shard) => Some(shard),
-            Self::Costly(_) => None,
-        }
-    }
-
-    const fn slots(self) -> usize {
-        match self {
-            Self::Light((StoreKind::Kv, _)) | Self::PreRead(_) => 256,
-            Self::Light(_) => 64,
-            Self::Costly(QueryBudget::Light | QueryBudget::Medium) => 16,
-            Self::Costly(QueryBudget::Heavy) => 1,
-            // Such a query may run for minutes, so a holder has only one of these.
-            Self::Costly(QueryBudget::Unlimited) => 2,
-        }
+const fn slots(budget: QueryBudget) -> usize {
+    match budget {
+        QueryBudget::Light | QueryBudget::Medium => 16,
+        QueryBudget::Heavy => 1,
+        // Such a query may run for minutes, so a holder has only one of these.
+        QueryBudget::Unlimited => 2,
     }
 }
 
 /// A query's claim on a slot, whether it has one or waits for it.
 #[derive(Clone)]
 pub(super) struct SlotClaim {
-    pub class: SlotClass,
+    pub class: QueryBudget,
     /// Of its call's token.
     pub holder: Option<Key>,
     /// When it joined the queue, or once it has a slot, when it got that.
@@ -81,18 +48,14 @@ pub(super) struct SlotClaim {
 
 #[derive(Default)]
 pub(super) struct QuerySlots {
-    taken: BTreeMap<SlotClass, BTreeSet<CorrelationId>>,
+    taken: BTreeMap<QueryBudget, BTreeSet<CorrelationId>>,
     /// Only for the classes in which some query waits.
-    queues: BTreeMap<SlotClass, SlotQueue>,
+    queues: BTreeMap<QueryBudget, SlotQueue>,
     /// The queries with no limit that have slots, oldest first, each with when it got its slot.
     unlimited: Vec<SlotClaim>,
     preemption: Preemption<Option<Key>>,
     /// The holder for whom one of those has just been stopped.
     successor: Option<Option<Key>>,
-    /// Only for key-value shards.
-    limits: BTreeMap<SlotClass, ConcurrencyLimit>,
-    /// When a query last had to wait.
-    exhausted: BTreeMap<SlotClass, Instant>,
 }
 
 #[derive(Default)]
@@ -111,9 +74,6 @@ impl QuerySlots {
             .entry(holder)
             .or_default()
             .insert((since, id));
-        if self.is_exhausted(class) {
-            self.exhausted.insert(class, since);
-        }
     }
 
     pub(super) fn leave(&mut self, claim: &SlotClaim) {
@@ -125,8 +85,7 @@ impl QuerySlots {
 
     /// Gives a free slot to a query that waits for it.
     pub(super) fn grant(&mut self, now: Instant) -> Option<CorrelationId> {
-        let mut free =
-            self.queues.iter().filter(|(class, _)| self.taken(**class) < self.limit(**class));
+        let mut free = self.queues.iter().filter(|(class, _)| self.taken(**class) < slots(**class));
         let (class, (holder, queries)) =
             free.find_map(|(&class, SlotQueue { waiting, last_served })| {
                 let later = waiting.range((Bound::Excluded(last_served), Bound::Unbounded));
@@ -152,7 +111,7 @@ impl QuerySlots {
 
     /// A query with no limit that must now give up its slot, and wait for one again.
     pub(super) fn preempt(&mut self, now: Instant) -> Option<CorrelationId> {
-        let running: &[_; UNLIMITED.slots()] = self.unlimited.as_slice().try_into().ok()?;
+        let running: &[_; slots(UNLIMITED)] = self.unlimited.as_slice().try_into().ok()?;
         let waiting = self.queues.get(&UNLIMITED)?.waiting.keys();
         let waiting = Vec::from_iter(waiting.filter(|it| self.is_idle(it)).cloned());
         let holders = running.each_ref().map(|it| (it.holder.clone(), it.since));
@@ -166,42 +125,13 @@ impl QuerySlots {
         self.unlimited.iter().all(|it| it.holder != *holder)
     }
 
-    /// Whether more queries want a slot than there are.
-    pub(super) fn is_exhausted(&self, class: SlotClass) -> bool {
-        let waiting = self.queues.get(&class).into_iter().flat_map(|it| it.waiting.values());
-        self.taken(class) + waiting.map(BTreeSet::len).sum::<usize>() > self.limit(class)
-    }
-
-    pub(super) fn was_exhausted(&self, now: Instant, class: SlotClass) -> bool {
-        self.is_exhausted(class)
-            || self.exhausted.get(&class).is_some_and(|at| now - *at < OVERLOADED_FOR)
-    }
-
-    /// A query has been answered so long after it got its slot.
-    pub(super) fn record(&mut self, now: Instant, class: SlotClass, took: Duration) {
-        if let Some((StoreKind::Kv, _)) = class.shard() {
-            let new = || ConcurrencyLimit::new(FEWEST_SLOTS..=class.slots());
-            self.limits.entry(class).or_insert_with(new).record(now, took);
-        }
-    }
-
-    pub(super) fn renew(&mut self, now: Instant, explained: Duration) {
-        let target = explained.saturating_add(ANSWER_TARGET);
-        self.limits.values_mut().for_each(|limit| limit.renew(now, target, 0.0));
-    }
-
-    fn taken(&self, class: SlotClass) -> usize {
+    fn taken(&self, class: QueryBudget) -> usize {
         self.taken.get(&class).map_or(0, BTreeSet::len)
     }
 
-    fn limit(&self, class: SlotClass) -> usize {
-        self.limits.get(&class).map_or(class.slots(), ConcurrencyLimit::get)
-    }
-
     pub(super) fn costly(&self) -> impl Iterator<Item = CorrelationId> {
-        let costly = ..=UNLIMITED;
-        let waiting = self.queues.range(costly).flat_map(|(_, queue)| queue.waiting.values());
-        let taken = self.taken.range(costly).flat_map(|(_, ids)| ids);
+        let waiting = self.queues.values().flat_map(|queue| queue.waiting.values());
+        let taken = self.taken.values().flatten();
         taken.chain(waiting.flatten().map(|(_, id)| id)).copied()
     }
 

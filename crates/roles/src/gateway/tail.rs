@@ -125,13 +125,8 @@ impl Gateway {
         let is_due = |it: &ShardTail| it.reading.is_none() && it.through < head && now >= it.due;
         for (shard, tail) in shards.iter_mut().filter(|(_, tail)| is_due(tail)) {
             tail.due = now + READ_TIMEOUT;
-            let owner = QueryOwner {
-                task: TAIL,
-                holder: None,
-                deadline: tail.due,
-                is_pinned: false,
-                is_transaction: false,
-            };
+            let owner =
+                QueryOwner { task: TAIL, holder: None, deadline: tail.due, is_pinned: false };
             let target = QueryTarget::AnyCopy(StoreKind::Stream, *shard);
             let query =
                 Query::ChangedKeys { buckets: quiet.buckets().clone(), after: tail.through };

@@ -356,7 +356,7 @@ impl Gateway {
     ) {
         self.abandon(task);
         self.turns.expect(id, task.id);
-        self.admission.release(task);
+        self.end_admission(task);
         let coordinator = self.view.leader(None);
         let wait = TurnWait { id, coordinator, until, is_blind: false, answer };
         task.stage = TaskStage::Paused(Box::new(wait));

@@ -55,11 +55,6 @@ pub(super) struct RegionState {
     /// Some hub has said that its position is not an old one.
     has_snapshot: bool,
     pub(super) round_trip: Duration,
-    /// See [`CertifierProgress::queue`]. Any hub's will do.
-    pub(super) queue: Duration,
-    pub(super) index_queue: Duration,
-    /// See [`CertifierProgress::verdicts_per_mille`].
-    pub(super) verdict_share: f64,
     sequencer: Option<LeaderHint>,
     stripes: Vec<Option<LeaderHint>>,
 }
@@ -78,9 +73,6 @@ impl RegionState {
             dissent: vec![false; cluster.lanes().len()],
             has_snapshot: false,
             round_trip: Duration::ZERO,
-            queue: Duration::ZERO,
-            index_queue: Duration::ZERO,
-            verdict_share: 0.0,
             sequencer: None,
             stripes: vec![None; cluster.stripes().len()],
         }
@@ -97,11 +89,6 @@ impl RegionState {
 
     pub(super) fn date(&self) -> Option<Date> {
         self.progress.0.date
-    }
-
-    /// How many the log has, as far as the hubs have said.
-    pub(super) fn entries(&self) -> u64 {
-        self.progress.0.entries
     }
 
     /// Refuses a position that the log has skipped. Returns whether it is known not to have.
@@ -141,6 +128,11 @@ impl RegionState {
             self.hubs.iter().flatten().map(|report| report.sealed).max().unwrap_or_default();
         let extent = LogExtent { position: self.progress.0.head.position, block };
         Stamp { log: self.log(), region: self.home.region, extent }
+    }
+
+    /// Whether no hub is known to be in better health than this one.
+    pub(super) fn is_among_healthiest(&self, lane: Lane) -> bool {
+        self.hubs[lane.index()].as_ref().is_none_or(|report| report.health <= self.health)
     }
 
     pub(super) fn has_heard_a_hub(&self) -> bool {
@@ -242,9 +234,6 @@ impl RegionState {
 
     /// Returns whether the head has moved.
     pub(super) fn on_progress(&mut self, now: Instant, progress: CertifierProgress) -> bool {
-        self.queue = progress.queue;
-        self.index_queue = Duration::from_millis(progress.index_queue_ms.into());
-        self.verdict_share = f64::from(progress.verdicts_per_mille) / 1e3;
         let has_moved = progress.head.fold > self.progress.0.head.fold;
         if has_moved {
             // A new leader's first fold repeats the old time, however long the election took.

@@ -101,7 +101,7 @@ impl Watchdog {
 }
 
 impl Task {
-    /// Whether its own request keeps it waiting: for a bookmark, credit or its turn, or because it is heavy.
+    /// Whether its own request keeps it waiting: for a bookmark, admission or its turn, or because it is heavy.
     fn waits_by_design(&self) -> bool {
         self.is_slow || !matches!(self.stage, TaskStage::Querying(_) | TaskStage::Logging(_))
     }

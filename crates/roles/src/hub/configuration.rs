@@ -27,6 +27,7 @@ impl Hub {
         if cluster.version() > self.cluster.version() {
             self.router.configure(&cluster);
             self.stage.tell(now, StageNote::Configured(Arc::clone(&cluster)));
+            self.flow.configure(&cluster);
             self.relays.cluster = Arc::clone(&cluster);
             self.cluster = cluster;
         }

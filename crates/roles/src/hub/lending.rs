@@ -4,9 +4,11 @@
 //! seals, votes and answers pings, and only proposals on hot fields wait for the stage. There is no
 //! queue of folds between the two: the hub picks the next ones when it has the stage back.
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
+use meridian_flow::Grant;
 use meridian_model::api::IdempotencyKey;
 use meridian_model::{Cluster, HistoryLength, Instant, Peer};
 use meridian_protocol::records::{Proposal, ReplyTo};
@@ -29,10 +31,14 @@ pub(super) enum StageNote {
     TurnRequests(u16, Vec<TurnRequest>),
     /// A proposal that may be a resend.
     Proposed(ReplyTo, IdempotencyKey),
-    /// With the round trip to the furthest region, and the rate for a window that is filling.
+    /// With the round trip to the furthest region.
     Heartbeat {
         round_trip: Duration,
-        window_rate: Option<u64>,
+    },
+    /// For each gateway's next progress.
+    Granted {
+        grants: BTreeMap<u16, Grant>,
+        has_full_shard: bool,
     },
     Configured(Arc<Cluster>),
 }
@@ -47,10 +53,13 @@ impl VerdictStage {
                 }
             }
             StageNote::Proposed(caller, key) => _ = self.answer_resend(caller, &key),
-            StageNote::Heartbeat { round_trip, window_rate } => {
-                self.window_rate = window_rate;
+            StageNote::Heartbeat { round_trip } => {
                 self.turns.set_round_trip(round_trip);
                 self.is_review_due = true;
+            }
+            StageNote::Granted { grants, has_full_shard } => {
+                (self.subscribers.grants, self.subscribers.has_full_shard) =
+                    (grants, has_full_shard);
             }
             StageNote::Configured(cluster) => self.subscribers.configure(&cluster),
         }
@@ -162,13 +171,13 @@ impl Hub {
         };
         let is_heavy = !folds.is_empty() || stage.checkpoint_at.is_some_and(|at| now >= at);
         stage.subscribers.live_timeline = self.merger.live_timeline;
-        (stage.subscribers.queue, stage.subscribers.index_queue) = (self.queue, self.index_queue);
         stage.inputs = Some(RunInputs {
             folds,
             metadata: self.region_metadata(now, stage.subscribers.revision),
             fresh_from: self.certifier.fresh_from(),
             leads_sequencer: self.logs.sequencer.group.leader() == Some(self.me),
         });
+        self.flow.log.on_stage_started(now);
         if is_heavy && self.stage.may_lend {
             self.stage.leaving = Some(stage);
         } else {
@@ -178,6 +187,7 @@ impl Hub {
     }
 
     pub(super) fn on_stage_run(&mut self, now: Instant, mut stage: Box<VerdictStage>) {
+        self.flow.log.on_stage_run(now, stage.decided.iter().map(|it| it.verdicts).sum());
         for decided in stage.decided.drain(..) {
             let fold = self.certifier.append(decided.verdict_batch, &mut self.disk);
             self.commit_batches.learn(fold, decided.commit_batches);

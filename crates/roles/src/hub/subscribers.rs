@@ -7,6 +7,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use meridian_certifier::Certifier;
+use meridian_flow::Grant;
 use meridian_model::{Cluster, HistoryLength, Instant, Outcome, Peer, Position, Region, Timeline};
 use meridian_protocol::flat::FlatVerdict;
 use meridian_protocol::records::Watermark;
@@ -17,7 +18,6 @@ use meridian_protocol::{
 };
 
 use super::verdict_stage::Certified;
-use crate::rate_meter::RateMeter;
 
 /// A gateway not heard from for this long is forgotten.
 const LEASE: Duration = Duration::from_secs(1);
@@ -36,7 +36,6 @@ struct GatewaySubscription {
     has_asked: bool,
     verdicts: Vec<(CorrelationId, Result<Outcome, DenialReason>)>,
     last_verdict: Option<Instant>,
-    decided: RateMeter,
     last_sent: (Watermark, Instant),
     next_metadata: Instant,
 }
@@ -51,13 +50,11 @@ pub(super) struct GatewaySubscriptions {
     /// This hub's lane, and the number of lanes.
     lane: u32,
     lanes: u32,
-    /// See [`CertifierProgress::queue`].
-    pub(super) queue: Duration,
-    pub(super) index_queue: Duration,
+    /// Those that have yet to be sent.
+    pub(super) grants: BTreeMap<u16, Grant>,
+    pub(super) has_full_shard: bool,
     /// See [`meridian_log::Merger::live_timeline`].
     pub(super) live_timeline: Option<Timeline>,
-    /// The verdicts for all gateways of all regions.
-    decided: RateMeter,
     metadata: Option<RegionMetadata>,
     pub(super) revision: (BootId, u64),
     pub(super) wake_at: Instant,
@@ -104,13 +101,11 @@ impl GatewaySubscriptions {
         (subscriber.heard, subscriber.known, subscriber.has_asked) = (now, known, true);
     }
 
-    pub(super) fn learn(&mut self, now: Instant, verdicts: Vec<FlatVerdict>) {
-        self.decided.add(now, verdicts.len());
+    pub(super) fn learn(&mut self, verdicts: Vec<FlatVerdict>) {
         for FlatVerdict { origin, caller, result, .. } in verdicts {
             if origin == self.region
                 && let Some(subscriber) = self.gateways.get_mut(&caller.gateway)
             {
-                subscriber.decided.add(now, 1);
                 subscriber.verdicts.push((caller.correlation_id, result));
             }
         }
@@ -152,7 +147,6 @@ impl GatewaySubscriptions {
         self.revision.1 += u64::from(has_changed);
         metadata.revision = self.revision;
         let head = certified.head();
-        let decided_per_s = self.decided.per_s(now).max(1.0);
         let Self { beat, lane, lanes, .. } = *self;
         for (number, subscriber) in &mut self.gateways {
             let gateway = Peer::Gateway { region: self.region, number: *number };
@@ -179,7 +173,6 @@ impl GatewaySubscriptions {
                     may_be_restored: self
                         .live_timeline
                         .is_none_or(|it| certified.layout.timeline < it),
-                    entries: certified.layout.entries(),
                     time: certified.layout.time,
                     date: certified.date,
                     fresh_from,
@@ -188,10 +181,8 @@ impl GatewaySubscriptions {
                     folded: certified.layout.folded.clone(),
                     closed: certified.layout.closed.clone(),
                     generations: certified.layout.generations.clone(),
-                    queue: self.queue,
-                    index_queue_ms: self.index_queue.as_millis().try_into().unwrap_or(u16::MAX),
-                    verdicts_per_mille: (1e3 * subscriber.decided.per_s(now) / decided_per_s)
-                        as u16,
+                    has_full_shard: self.has_full_shard,
+                    grant: self.grants.remove(number).map(Box::new),
                     verdicts: std::mem::take(&mut subscriber.verdicts),
                 };
                 effects.send(gateway, Message::Progress(progress));

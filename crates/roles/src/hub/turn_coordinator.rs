@@ -70,10 +70,4 @@ impl VerdictStage {
             }
         }
     }
-
-    pub(super) fn announce_filling_window(&mut self, leads: bool, effects: &mut Vec<Effect>) {
-        if let Some(rate) = self.window_rate.take().filter(|_| leads) {
-            self.subscribers.all().for_each(|it| effects.send(it, Message::WindowFilling(rate)));
-        }
-    }
 }

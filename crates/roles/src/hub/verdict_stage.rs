@@ -59,6 +59,7 @@ pub(super) struct RunInputs {
 /// One fold's results, already encoded.
 pub(super) struct DecidedFold {
     pub verdict_batch: Bytes,
+    pub verdicts: usize,
     /// For each stripe.
     pub commit_batches: Vec<Bytes>,
 }
@@ -81,8 +82,6 @@ pub struct VerdictStage {
     pub(super) subscribers: GatewaySubscriptions,
     pub(super) turns: TurnScheduler,
     pub(super) is_review_due: bool,
-    /// Yet to be announced.
-    pub(super) window_rate: Option<u64>,
     pub(super) inputs: Option<RunInputs>,
     /// When the next step of a checkpoint is due, if one is wanted.
     pub(super) checkpoint_at: Option<Instant>,
@@ -103,7 +102,6 @@ impl VerdictStage {
             subscribers: GatewaySubscriptions::new(&cluster, me, boot),
             turns: TurnScheduler::new(me.region()),
             is_review_due: false,
-            window_rate: None,
             inputs: None,
             checkpoint_at: None,
             checkpointing: None,
@@ -122,7 +120,6 @@ impl VerdictStage {
         if std::mem::take(&mut self.is_review_due) {
             self.announce_hot_fields(now, leads_sequencer, effects);
         }
-        self.announce_filling_window(leads_sequencer, effects);
         self.send_turn_signals(now, leads_sequencer, effects);
         // Verdicts leave when the run ends, so a step waits for a run that has none, if one comes.
         let grace = if self.decided.is_empty() { Duration::ZERO } else { CHECKPOINT_PAUSE };
@@ -180,10 +177,11 @@ impl VerdictStage {
             }
         };
         let commit_batches = batch.commit_batches(&self.cluster);
-        Work::VerdictsLearned.count(batch.verdicts.len());
+        let verdicts = batch.verdicts.len();
+        Work::VerdictsLearned.count(verdicts);
         self.turns.learn(now, &batch, &self.core);
-        self.subscribers.learn(now, batch.verdicts);
-        self.decided.push(DecidedFold { verdict_batch: batch.record, commit_batches });
+        self.subscribers.learn(batch.verdicts);
+        self.decided.push(DecidedFold { verdict_batch: batch.record, verdicts, commit_batches });
     }
 
     fn pass(&mut self, batch: &FlatVerdictBatch) {

@@ -8,14 +8,18 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
-use meridian_model::{Buckets, Cluster, FoldNumber, Index, Instant, Peer, Shard, StoreKind};
+use meridian_flow::Usage;
+use meridian_model::{
+    Buckets, Cluster, FoldNumber, Index, Instant, Peer, Region, Shard, StoreKind,
+};
 use meridian_protocol::disk::TapeId;
 use meridian_protocol::timing::{BEAT, HEARTBEAT};
-use meridian_protocol::{Effect, TapeMessage};
+use meridian_protocol::{Effect, FlowMessage, Message, SendTo, TapeMessage};
 use meridian_replication::{CommittedTape, Publisher, RecordSource};
 
 use super::RegionBatches;
 use super::splice::splice;
+use crate::hubs_of;
 
 /// The latest records are kept, for the stores that are fed less often.
 const CACHED: usize = 256;
@@ -35,14 +39,16 @@ pub(super) struct Feed {
     /// The buckets of each reader.
     shards: BTreeSet<Buckets>,
     cache: FeedCache,
+    /// What each store last said of its applying.
+    pub(super) usages: BTreeMap<Peer, Usage>,
     /// The log is over its budget, so stores are fed faster. The owner updates this.
     pub(super) is_pressed: bool,
 }
 
 impl Feed {
     pub(super) fn new(cluster: Arc<Cluster>) -> Self {
-        let (shards, cache, is_pressed) = Default::default();
-        Self { cluster, publisher: Publisher::new(TapeId::Feed), shards, cache, is_pressed }
+        let (shards, cache, usages, is_pressed) = Default::default();
+        Self { cluster, publisher: Publisher::new(TapeId::Feed), shards, cache, usages, is_pressed }
     }
 
     pub(super) fn requested(&mut self, now: Instant, from: Peer, message: &TapeMessage) {
@@ -68,6 +74,19 @@ impl Feed {
     pub(super) fn queue(&self) -> Option<Duration> {
         let counts = |store: Peer| is_urgent(store) && self.cluster.postgres(store).is_none();
         self.serving_queues().filter(|(store, _)| counts(*store)).map(|(_, queue)| queue).max()
+    }
+
+    /// Tells the region's hubs of each store, with its queue as that is seen from here, which includes
+    /// the sockets. No writer waits for a copy in PostgreSQL.
+    pub(super) fn report_usages(&self, region: Region, effects: &mut Vec<Effect>) {
+        let own =
+            self.publisher.queues().filter(|(store, _)| self.cluster.postgres(*store).is_none());
+        let with_queue =
+            |(store, queue)| Some((store, Usage { queue, ..*self.usages.get(&store)? }));
+        let all = Vec::from_iter(own.filter_map(with_queue));
+        for hub in hubs_of(&self.cluster, region).filter(|_| !all.is_empty()) {
+            effects.send(hub, Message::Flow(FlowMessage::Stores(all.clone())));
+        }
     }
 
     pub(super) fn index_queues(&self) -> Box<[(Shard, Duration)]> {

@@ -3,6 +3,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
+use meridian_flow::{Allocator, Grant, Rates, Shared, Usage};
 use meridian_model::api::{Ack, At, Call, CallRequest, CallResponse, Code, Error};
 use meridian_model::cluster::ClusterFile;
 use meridian_model::query::{EntityState, Query, QueryAnswer, QueryError};
@@ -27,13 +28,18 @@ pub(crate) struct TestGateway {
     pub caller: CallerId,
     pub bookmark: Option<Bookmark>,
     pub timeout: Duration,
+    /// This goes with the next answers.
+    pub store_usage: Usage,
+    allocator: Allocator,
 }
 
 impl TestGateway {
     pub(crate) fn new(file: ClusterFile) -> Self {
-        let (now, calls, caller, bookmark) = Default::default();
-        let role = Gateway::new(Arc::new(Cluster::new(file).unwrap()), ME, BootId(1), now);
-        Self { role, now, calls, caller, bookmark, timeout: Duration::from_secs(5) }
+        let (now, calls, caller, bookmark, store_usage) = Default::default();
+        let (cluster, timeout) = (Arc::new(Cluster::new(file).unwrap()), Duration::from_secs(5));
+        let allocator = Allocator::new(&cluster, REGION);
+        let role = Gateway::new(cluster, ME, BootId(1), now);
+        Self { role, now, calls, caller, bookmark, timeout, store_usage, allocator }
     }
 
     /// Moves the clock on, without ticking.
@@ -48,7 +54,7 @@ impl TestGateway {
     pub(crate) fn call(&mut self, call: Call) {
         self.calls += 1;
         let request = CallRequest { call, bookmark: self.bookmark.clone(), timeout: self.timeout };
-        self.role.call_as(self.now, CallId(self.calls), self.caller.clone(), request);
+        self.role.call(self.now, CallId(self.calls), self.caller.clone(), request);
     }
 
     pub(crate) fn hear(&mut self, from: Peer, message: Message) {
@@ -63,7 +69,10 @@ impl TestGateway {
     /// The store says that it has applied the log through `applied`.
     pub(crate) fn answer(&mut self, (store, query): &Asked, applied: u64, answer: Answer) {
         let answers = vec![(query.correlation_id, answer)];
-        self.hear(*store, Message::Answers { applied: point(applied), answers });
+        self.hear(
+            *store,
+            Message::Answers { applied: point(applied), usage: self.store_usage, answers },
+        );
     }
 
     pub(crate) fn tick(&mut self) -> Sent {
@@ -84,6 +93,15 @@ impl TestGateway {
             sent.all.push((to, message));
         }
         sent
+    }
+
+    /// What a hub that hears this usage would grant, if the gateway has just `sent` its demand.
+    pub(crate) fn grant(
+        &mut self,
+        sent: &Sent,
+        usage: impl Fn(Shared) -> Option<Usage>,
+    ) -> Option<Box<Grant>> {
+        self.allocator.allocate(usage, &[(0, sent.demand()?)].into(), &[]).remove(&0).map(Box::new)
     }
 
     /// Of the first call that has ended since this was last asked.
@@ -119,7 +137,7 @@ pub(crate) fn progress(fold: u64, position: u64) -> CertifierProgress {
     let head =
         Watermark { fold: FoldNumber(fold), position: Position(position), ..Watermark::default() };
     let folded = vec![BlockId::default()];
-    let mut progress = CertifierProgress { head, entries: position, folded, ..Default::default() };
+    let mut progress = CertifierProgress { head, folded, ..Default::default() };
     progress.history.push(head.point());
     progress
 }
@@ -175,4 +193,13 @@ pub(crate) fn edit(key: &str, edits: impl IntoIterator<Item = (Name, Edit)>) -> 
 pub(crate) fn set(value: impl Into<Value>) -> Transaction {
     let writes = vec![edit("e", [("a".into(), Edit::Set(value.into()))])];
     Transaction { writes, ..Transaction::default() }
+}
+
+impl Sent {
+    pub(crate) fn demand(&self) -> Option<Rates> {
+        self.all.iter().find_map(|(_, message)| match message {
+            Message::Subscribe(subscription) => Some(subscription.demand.as_ref()?.rates),
+            _ => None,
+        })
+    }
 }

@@ -3,11 +3,12 @@
 use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
+use meridian_flow::{Shared, Usage};
 use meridian_model::api::{At, Call};
 use meridian_model::query::{EntityState, Query, QueryAnswer, Search};
 use meridian_model::*;
 use meridian_protocol::records::Proposal;
-use meridian_protocol::{CertifierProgress, RegionMetadata, credit};
+use meridian_protocol::{CertifierProgress, RegionMetadata};
 
 use crate::harness::*;
 
@@ -21,8 +22,8 @@ struct OverloadHarness {
     /// It does the work of so many of those steps at once.
     bunch: usize,
     log: VecDeque<Proposal>,
-    /// What the hub reports.
-    queue: Duration,
+    /// What each store, and the log, has done in each of its last steps.
+    done: BTreeMap<Peer, VecDeque<usize>>,
     longest_hint: Duration,
     /// How many queries have been sent to other regions.
     abroad: usize,
@@ -40,7 +41,7 @@ impl OverloadHarness {
             log_capacity: usize::MAX,
             bunch: 1,
             log: VecDeque::new(),
-            queue: Duration::ZERO,
+            done: BTreeMap::new(),
             longest_hint: Duration::ZERO,
             abroad: 0,
             answered: 0,
@@ -75,21 +76,33 @@ impl OverloadHarness {
         let mut served = Vec::new();
         for _ in 0..steps {
             gateway.wait(10);
-            let progress = CertifierProgress { queue: self.queue, ..progress(1, 1) };
-            gateway.hear_hub(progress.clone(), metadata(Some(1)));
+            gateway.hear_hub(progress(1, 1), metadata(Some(1)));
             (0..calls).for_each(|_| gateway.call(call.clone()));
-            let sent = gateway.tick();
+            let mut sent = gateway.tick();
             *abroad += sent.queries.iter().filter(|it| it.0.region() != REGION).count();
-            sent.queries.into_iter().for_each(|it| queues.entry(it.0).or_default().push_back(it));
-            for asked in queues.values_mut().flat_map(|it| it.drain(..it.len().min(*capacity))) {
-                gateway.answer(&asked, 1, empty_answer(&asked));
-                self.answered += 1;
+            sent.queries.drain(..).for_each(|it| queues.entry(it.0).or_default().push_back(it));
+            for (store, queue) in &mut *queues {
+                let count = queue.len().min(*capacity);
+                let done = self.done.entry(*store).or_default();
+                gateway.store_usage = usage(done, count, queue.len() - count, *capacity);
+                queue
+                    .drain(..count)
+                    .for_each(|asked| gateway.answer(&asked, 1, empty_answer(&asked)));
+                self.answered += count;
             }
-            log.extend(sent.proposals);
+            log.extend(sent.proposals.drain(..));
             let is_due = (gateway.ms() as usize / 10).is_multiple_of(*bunch);
             let decided = if is_due { log.len().min(*log_capacity * *bunch) } else { 0 };
             let verdicts = commit(log.drain(..decided), Position(1));
-            gateway.hear_hub(CertifierProgress { verdicts, ..progress }, metadata(Some(1)));
+            let waiting = log.len().saturating_sub(log_capacity.saturating_mul(*bunch - 1));
+            let at_hubs = usage(self.done.entry(HUB).or_default(), decided, waiting, *log_capacity);
+            // Between two bunches it is at work on the next.
+            let at_hubs = if log.is_empty() { at_hubs } else { Usage { busy: 1_000, ..at_hubs } };
+            let grant = gateway.grant(&sent, |it| (it == Shared::Hubs).then_some(at_hubs));
+            gateway.hear_hub(
+                CertifierProgress { verdicts, grant, ..progress(1, 1) },
+                metadata(Some(1)),
+            );
             for (id, result) in gateway.role.finished() {
                 match result {
                     Ok(_) => served.push(id.0),
@@ -102,6 +115,16 @@ impl OverloadHarness {
         }
         served
     }
+}
+
+/// Adds one step's `count` to what a server has lately `done`, and returns what it would report.
+fn usage(done: &mut VecDeque<usize>, count: usize, waiting: usize, capacity: usize) -> Usage {
+    done.push_front(count);
+    done.truncate(10);
+    let per_step = done.iter().sum::<usize>() as f64 / done.len() as f64;
+    let queue = Duration::from_millis((10 * waiting / capacity) as u64);
+    let busy = if waiting > 0 { 1.0 } else { per_step / capacity as f64 };
+    Usage::new(100.0 * per_step, busy, queue)
 }
 
 fn empty_answer(asked: &Asked) -> Answer {
@@ -141,17 +164,13 @@ fn transactions_whose_pre_reads_the_stores_cannot_take_are_refused_likewise() {
     assert!(rig.longest_hint > Duration::from_secs(5), "pre-reads pile up until they time out");
 }
 
-/// They wait a second for credit, and then for their shard.
 #[test]
-fn a_read_that_passes_two_queues_is_refused_as_soon_as_any_other() {
-    let mut rig = OverloadHarness { queue: Duration::from_secs(2), ..OverloadHarness::new(1, 1) };
+fn a_read_that_waits_for_its_shard_is_refused_after_the_documented_time() {
+    let (mut rig, call) = (OverloadHarness::new(1, 1), read(["e"]));
     rig.gateway.timeout = Duration::from_secs(10);
-    let call = read(["e"]);
     rig.offer_for(20, &call, 0);
     rig.offer_for(1, &call, 4_000);
-    assert!(rig.offer_for(100, &call, 0).len() < 50, "they did not wait for credit");
-    rig.queue = Duration::ZERO;
-    rig.offer_for(55, &call, 0);
+    rig.offer_for(155, &call, 0);
     assert!(rig.refused.is_empty() && rig.answered > 40);
     rig.offer_for(10, &call, 0);
     let in_time = rig.refused.len();
@@ -191,10 +210,8 @@ fn and_goes_on_being_served_from_its_fifth_second() {
     serve_short_timeouts(1_000, 25);
 }
 
-// Known issue: short-timeouts-collapse.
 #[test]
-#[should_panic(expected = "commits collapsed")]
-fn and_so_is_one_whose_timeouts_are_shorter_than_the_queue_that_is_aimed_at() {
+fn a_flood_of_transactions_with_timeouts_of_300_ms_is_served() {
     serve_short_timeouts(300, 1);
 }
 
@@ -352,7 +369,7 @@ fn queries_that_wait_for_a_store_that_is_behind_soon_make_way_for_one_that_it_ca
 
 /// Offers 1,000 transactions a second to a log that takes any number, each in 1.5 round trips. The
 /// round trip is given for each second, in ms. Returns how many commit in each.
-fn commits_at_a_distance(queue: Duration, round_trips: &[u64]) -> Vec<usize> {
+fn commits_at_a_distance(round_trips: &[u64]) -> Vec<usize> {
     let (mut gateway, mut log) = (TestGateway::new(cluster(3, 1, 1)), VecDeque::new());
     let second = |&ms: &u64| {
         let round_trip = Duration::from_millis(ms);
@@ -362,7 +379,7 @@ fn commits_at_a_distance(queue: Duration, round_trips: &[u64]) -> Vec<usize> {
             let now = gateway.now;
             let due = std::iter::from_fn(|| log.pop_front_if(|(due, _)| *due <= now));
             let verdicts = commit(due.map(|(_, proposal)| proposal), Position(1));
-            let progress = CertifierProgress { verdicts, queue, ..progress(1, 1) };
+            let progress = CertifierProgress { verdicts, ..progress(1, 1) };
             gateway.hear_hub(progress, RegionMetadata { round_trip, ..metadata(Some(1)) });
             (0..10).for_each(|_| gateway.call(transact(set(1))));
             let due = now + round_trip * 3 / 2;
@@ -374,12 +391,11 @@ fn commits_at_a_distance(queue: Duration, round_trips: &[u64]) -> Vec<usize> {
     round_trips.iter().map(second).collect()
 }
 
-/// Plain writes may keep the queue at their window for good.
 #[test]
-fn a_longer_round_trip_is_not_taken_for_overload_though_writers_keep_a_queue() {
-    for (queue, far) in [(Duration::ZERO, 1_000), (credit::WRITES, 1_000), (credit::WRITES, 400)] {
-        let commits = commits_at_a_distance(queue, &[&[40; 3][..], &[far; 15]].concat());
-        assert!(commits[13..].iter().all(|it| *it >= 950), "{queue:?}, {far} ms: {commits:?}");
+fn a_longer_round_trip_is_not_taken_for_overload() {
+    for far in [1_000, 400] {
+        let commits = commits_at_a_distance(&[&[40; 3][..], &[far; 15]].concat());
+        assert!(commits[13..].iter().all(|it| *it >= 950), "{far} ms: {commits:?}");
     }
 }
 

@@ -192,6 +192,13 @@ pub(crate) fn cpu_time() -> Duration {
     Duration::try_from(clock_gettime(ClockId::ThreadCPUTime)).unwrap_or_default()
 }
 
+/// How long this thread has run or waited for a core. Only Linux counts the waits.
+pub(crate) fn busy_time() -> Duration {
+    let counters = std::fs::read_to_string("/proc/thread-self/schedstat").unwrap_or_default();
+    let waited = counters.split(' ').nth(1).and_then(|nanoseconds| nanoseconds.parse().ok());
+    cpu_time() + Duration::from_nanos(waited.unwrap_or(0))
+}
+
 /// Starts a thread for one port's TLS handshakes, even on a single core. The kernel then shares the
 /// core, so no role waits behind thousands of handshakes.
 pub(crate) fn handshakes() -> io::Result<Handle> {

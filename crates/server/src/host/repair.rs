@@ -46,7 +46,7 @@ impl Repair {
     /// Sees every item of the role's inbox.
     pub(super) fn observe(&mut self, item: &InboxItem) {
         let InboxItem::Message { from, message, .. } = item else { return };
-        let Message::Answers { applied, answers } = message else { return };
+        let Message::Answers { applied, answers, .. } = message else { return };
         if self.siblings.first() != Some(from) {
             return;
         }
@@ -154,8 +154,11 @@ mod tests {
                 _ => Err(QueryError::Unsupported),
             };
             let applied = LogPoint { position: applied, ..Default::default() };
-            let message =
-                Message::Answers { applied, answers: vec![(asked[0].correlation_id, answer)] };
+            let message = Message::Answers {
+                applied,
+                usage: Default::default(),
+                answers: vec![(asked[0].correlation_id, answer)],
+            };
             repair.observe(&InboxItem::Message { from, log: None, message });
         }
         repair.is_sibling_sound

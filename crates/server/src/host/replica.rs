@@ -15,7 +15,7 @@ use super::certifier::CertifierThread;
 use super::loader::HostedReader;
 use super::role::{HostedRole, RoleHost};
 use super::scrub::Scrubber;
-use crate::executors::has_certifier_thread;
+use crate::executors::{busy_time, has_certifier_thread};
 use crate::folder::has_peers;
 use crate::inbox::InboxItem;
 
@@ -91,12 +91,12 @@ impl HostedRole for HostedReplica {
         }
     }
 
-    fn catch_up(&mut self, now: Instant) -> bool {
+    fn catch_up(&mut self, now: Instant) {
         if now >= self.next_budget {
             self.next_budget = now + HEARTBEAT;
+            self.role.note_busy(now, busy_time());
             self.role.set_budget(self.host.log_pool.budget(self.host.me, self.role.log_bytes()));
         }
-        false
     }
 
     fn disk(&mut self) -> Option<&LogStore> {

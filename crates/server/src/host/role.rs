@@ -54,10 +54,8 @@ pub(super) trait HostedRole: Send + Sized + 'static {
     /// Handles an inbox item that only this kind of role receives.
     fn take(&mut self, _now: Instant, _item: InboxItem) {}
 
-    /// Runs before each tick, for deferred work. True if more remains for the next iteration.
-    fn catch_up(&mut self, _now: Instant) -> bool {
-        false
-    }
+    /// Runs before each tick.
+    fn catch_up(&mut self, _now: Instant) {}
 
     /// Passes on what a tick has produced besides effects: answers to calls, or jobs.
     fn dispatch(&mut self) {}

@@ -18,11 +18,12 @@ use meridian_storage::space::{DiskStatus, SpaceLevel};
 use meridian_stores::JobClass::{
     Apply, Checkpoint, Compact, Costly, Digest, Disk, Query, Save, Spool, Urgent,
 };
-use meridian_stores::{Medium, StoreError, StoreJob, StoreReplica, StoreSpec};
+use meridian_stores::{JobClass, Medium, StoreError, StoreJob, StoreReplica, StoreSpec};
 use tokio::runtime::Handle;
 
 use super::role::{HostedRole, RoleHost};
 use super::scrub::Scrubber;
+use crate::executors::cpu_time;
 use crate::inbox::InboxItem;
 
 /// Inline jobs may take this fraction of the role's thread, with this much burst.
@@ -118,7 +119,8 @@ impl HostedRole for HostedStore {
         let is_kv = matches!(host.me, Peer::Store { kind: StoreKind::Kv, .. });
         let is_index = matches!(host.me, Peer::Store { kind: StoreKind::Index, .. });
         let is_local_kv = is_kv && host.postgres.is_none();
-        let DiskStatus { bytes, free_bytes, .. } = host.space.status();
+        let DiskStatus { bytes, free_bytes, level } = host.space.status();
+        self.role.set_room(level == SpaceLevel::Normal);
         if free_bytes > SAVE_ROOM {
             // Old versions are freed only by compactions, which take time and room themselves.
             let for_compaction = if is_kv { bytes / 8 } else { 0 };
@@ -190,8 +192,10 @@ impl JobContext {
 
     fn run(&self, job: StoreJob) {
         let RoleHost { me, transport, inbox, .. } = &*self.host;
+        let began = (job.job_class() == JobClass::Apply).then(cpu_time);
         match job.run(&*self.store) {
             Ok(mut done) => {
+                done.processor_time = began.map(|began| cpu_time() - began);
                 done.replies().for_each(|(to, message)| transport.send(*me, to, message));
                 inbox.put(InboxItem::Done(Box::new(done)));
             }

@@ -4,9 +4,11 @@ use std::collections::BTreeMap;
 use std::sync::atomic::AtomicU64;
 use std::time::Duration;
 
+use meridian_flow::{Resource, ResourceStatus};
 use meridian_model::Peer;
 use meridian_model::cluster::RoleName;
 use meridian_protocol::status::{DedupStatus, Hotspot, Status, Undecided};
+use prometheus_client::metrics::counter::Counter;
 use prometheus_client::metrics::family::Family;
 use prometheus_client::metrics::gauge::Gauge;
 use prometheus_client::registry::Registry;
@@ -43,7 +45,19 @@ pub(super) fn register(
         }
         role.status.iter().for_each(|status| gauges.describe(role.peer, status));
     }
+    register_refusals(registry, status);
     gauges.0.into_iter().for_each(|((name, help), family)| registry.register(name, help, family));
+}
+
+fn register_refusals(registry: &mut Registry, status: &NodeStatus) {
+    let family = Family::<Labels, Counter>::default();
+    for role in &status.roles {
+        let Some(Status::Gateway(gateway)) = &role.status else { continue };
+        for (resource, count) in &gateway.refused {
+            family.get_or_create(&vec![("resource", resource.to_string())]).inc_by(*count);
+        }
+    }
+    registry.register("refusals", "Calls refused for want of a resource", family);
 }
 
 /// Keyed by name and help text.
@@ -76,7 +90,7 @@ impl Gauges {
                 let help = "Large writes and transactions queued at a gateway";
                 set("heavy_queued", help, gateway.queued);
                 set("admission_queued", "Calls queued by admission control", gateway.admitting);
-                let help = "The queueing delay that drives admission control";
+                let help = "The standing queue between a verdict and the key-value stores";
                 self.set("queue_seconds", help, &role, gateway.queue.as_secs_f64());
             }
             Status::Store(store) => {
@@ -98,6 +112,7 @@ impl Gauges {
         }
         if let Status::Hub(hub) = status {
             hub.hottest.iter().for_each(|spot| self.describe_hotspot(&role, spot));
+            hub.resources.iter().for_each(|resource| self.describe_resource(&role, resource));
         }
         status.ids().into_iter().for_each(|ids| self.describe_dedup(&role, ids));
         for (group, name) in status.groups().zip(GROUPS) {
@@ -108,6 +123,16 @@ impl Gauges {
             set("group_committed", "The last committed record", group.committed.0);
             set("group_trimmed", "The last trimmed record", group.base.0);
         }
+    }
+
+    fn describe_resource(&mut self, role: &Labels, status: &ResourceStatus) {
+        let ResourceStatus { resource, capacity, usage } = *status;
+        let labels = [role, &[("resource", Resource::Shared(resource).to_string())][..]].concat();
+        let mut set = |name, help, value| self.set(name, help, &labels, value);
+        set("resource_capacity", "The work that a resource can do in a second", capacity.into());
+        set("resource_done", "The work that it is doing in a second", usage.done.into());
+        set("resource_busy_ratio", "How much of the time it has work", usage.busy_share());
+        set("resource_queue_seconds", "Its standing queue", usage.queue.as_secs_f64());
     }
 
     fn describe_dedup(&mut self, role: &Labels, ids: &DedupStatus) {

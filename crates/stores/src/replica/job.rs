@@ -3,21 +3,25 @@
 use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+use std::time::Duration;
 
 use bytes::Bytes;
+use meridian_flow::Usage;
 use meridian_model::query::{Query, QueryAnswer, QueryBudget, QueryError};
-use meridian_model::{Buckets, Peer, Position, RestoredHistory, StoreKind, codec, limits};
+use meridian_model::{
+    Attributes, Buckets, Peer, Position, RestoredHistory, StoreKind, codec, limits,
+};
 use meridian_protocol::planted::Bug;
 use meridian_protocol::records::{FeedBatch, Watermark};
 use meridian_protocol::{CorrelationId, Message};
 
 use super::donor::{ChunkJob, ChunkResult, MAX_TRANSFERS};
-use super::feed;
 use super::queries::WaitingQuery;
 use super::recipient::RestoreProgress;
 use super::replayer::{ReplayJob, ReplayOutcome};
 use super::spool::{Segment, Spool, TransferHeader};
 use super::spooler::{SpoolJob, SpoolOutcome};
+use super::{apply_usage, feed};
 use crate::engine_store::parts;
 use crate::{
     AnswerError, AnswerResult, Chunk, QueryMeter, Recipes, Result, SaveUrgency, Store, StoreError,
@@ -91,6 +95,7 @@ pub(super) enum JobKind {
         records: Vec<Bytes>,
         kind: StoreKind,
         importer: Arc<Importer>,
+        attributes: Arc<Attributes>,
     },
     SetDisputed(bool),
     Save,
@@ -99,10 +104,12 @@ pub(super) enum JobKind {
     Answer {
         class: JobClass,
         requests: Vec<WaitingQuery>,
+        usage: Usage,
     },
     /// One query, which the replica can monitor and cancel.
     AnswerCostly {
         request: QueuedQuery,
+        usage: Usage,
         meter: Arc<QueryMeter>,
     },
     Digest {
@@ -155,6 +162,8 @@ pub(super) struct QueuedQuery {
 pub(super) type QueryResponse = Result<QueryAnswer, QueryError>;
 
 pub struct JobDone {
+    /// The host sets this for a [`JobClass::Apply`]. It tells the store's capacity.
+    pub processor_time: Option<Duration>,
     pub(super) outcome: JobOutcome,
     replies: Vec<(Peer, Message)>,
 }
@@ -168,6 +177,7 @@ pub(super) enum JobOutcome {
         is_foreign: bool,
         /// Or at the restore of a history that the store lacks.
         lacks: Option<RestoredHistory>,
+        work: f64,
         urgency: SaveUrgency,
         wants_compaction: bool,
     },
@@ -231,7 +241,7 @@ impl StoreJob {
             JobKind::Apply { records, .. } => {
                 records.iter().map(Bytes::len).sum::<usize>() <= SMALL_APPLY_BYTES
             }
-            JobKind::Answer { class, requests } => {
+            JobKind::Answer { class, requests, .. } => {
                 *class == JobClass::Urgent && requests.len() <= SMALL_ANSWER_QUERIES
             }
             _ => false,
@@ -249,9 +259,13 @@ impl StoreJob {
     pub fn run(self, store: &dyn Store) -> Result<JobDone> {
         let mut replies = Vec::new();
         let outcome = match self.0 {
-            JobKind::Apply { records, kind, importer } => {
+            JobKind::Apply { records, kind, importer, attributes } => {
                 let before = store.applied().fold;
-                let complete = apply(store, kind, &records, &importer)?;
+                let batches = apply(store, kind, &records, &importer)?;
+                let (complete, work) = (
+                    batches.len() == records.len(),
+                    apply_usage::work_in(&batches, kind, &attributes),
+                );
                 let (mark, urgency) = (store.applied(), store.save_urgency());
                 let next = records.get((mark.fold - before) as usize);
                 let next = next.and_then(|record| feed::decode(record, kind));
@@ -260,7 +274,15 @@ impl StoreJob {
                     next.is_some_and(|it| parts::rest(it, mark.position).parent != mark.hash);
                 let lacks = restore.filter(|_| !is_foreign).map(|restore| restore.history);
                 let wants_compaction = store.wants_compaction();
-                JobOutcome::Applied { mark, complete, is_foreign, lacks, urgency, wants_compaction }
+                JobOutcome::Applied {
+                    mark,
+                    complete,
+                    is_foreign,
+                    lacks,
+                    work,
+                    urgency,
+                    wants_compaction,
+                }
             }
             JobKind::SetDisputed(is_disputed) => {
                 store.set_disputed(is_disputed)?;
@@ -275,18 +297,18 @@ impl StoreJob {
                 Err(StoreError::Unreadable(_)) => JobOutcome::Compacted { has_more: false },
                 stepped => JobOutcome::Compacted { has_more: stepped? },
             },
-            JobKind::Answer { class, requests } => {
+            JobKind::Answer { class, requests, usage } => {
                 let mut left = Vec::new();
-                replies = answer(store, class, requests, &mut left)?;
+                replies = answer(store, (class, usage), requests, &mut left)?;
                 JobOutcome::Answered(class, left)
             }
-            JobKind::AnswerCostly { request, meter } => {
+            JobKind::AnswerCostly { request, usage, meter } => {
                 let QueuedQuery { from, id, at, query, .. } = request;
                 let response = for_client(store.answer_under(&meter, at, &query))?;
                 let answers = vec![(id, response)];
                 if !meter.is_abandoned() {
                     let applied = store.applied().point();
-                    replies.push((from, Message::Answers { applied, answers }));
+                    replies.push((from, Message::Answers { applied, usage, answers }));
                 }
                 JobOutcome::AnsweredCostly(meter)
             }
@@ -313,17 +335,17 @@ impl StoreJob {
                 JobOutcome::Restored { transfer, progress, applied, saved }
             }
         };
-        Ok(JobDone { outcome, replies })
+        Ok(JobDone { processor_time: None, outcome, replies })
     }
 }
 
-/// Returns whether every record was applied.
+/// Returns the records that it applied.
 fn apply(
     store: &dyn Store,
     kind: StoreKind,
     records: &[Bytes],
     importer: &Importer,
-) -> Result<bool> {
+) -> Result<Vec<FeedBatch>> {
     let Watermark { position: mut reached, mut hash, .. } = store.applied();
     let decode = |record: &Bytes| {
         let batch = parts::rest(feed::decode(record, kind)?, reached);
@@ -339,17 +361,20 @@ fn apply(
         let first = batch.hash.timeline.floor().next();
         batch.entries.retain(|entry| entry.position != first);
     }
+    let mut applied = 0;
     for run in batches.chunk_by(|_, next| next.import.is_none()) {
         if let Some(restore) = run[0].restore() {
             if kind != StoreKind::Stream && store.staged() != Some(restore.history) {
-                return Ok(false);
+                break;
             }
         } else if let Some(recipe) = &run[0].import {
             importer.import(store, recipe)?;
         }
         store.apply(store.applied().fold.next(), run)?;
+        applied += run.len();
     }
-    Ok(batches.len() == records.len())
+    batches.truncate(applied);
+    Ok(batches)
 }
 
 /// A store panics on a batch that does not follow, and nothing from the network may cause a panic.
@@ -375,13 +400,13 @@ fn for_client(result: AnswerResult) -> Result<QueryResponse> {
 
 fn answer(
     store: &dyn Store,
-    class: JobClass,
+    (class, usage): (JobClass, Usage),
     requests: Vec<WaitingQuery>,
     left: &mut Vec<WaitingQuery>,
 ) -> Result<Vec<(Peer, Message)>> {
     let mut replies = Vec::new();
     let mut gathered = BTreeMap::<Peer, (Vec<_>, usize)>::new();
-    let message = |answers| Message::Answers { applied: store.applied().point(), answers };
+    let message = |answers| Message::Answers { applied: store.applied().point(), usage, answers };
     for waiting in requests {
         let QueuedQuery { from, id, at, budget, ref query, .. } = waiting.request;
         let meter = QueryMeter::new(budget);
@@ -465,7 +490,7 @@ mod tests {
             (store.applied(), digest.unwrap())
         };
         let unharmed = open(&MemoryDisk::default());
-        assert!(apply(&*unharmed, spec.kind, &fold, &importer).unwrap());
+        assert_eq!(apply(&*unharmed, spec.kind, &fold, &importer).unwrap().len(), 1);
 
         let mut resumed_at = Vec::new();
         for steps in 0.. {
@@ -479,7 +504,7 @@ mod tests {
             let store = open(&disk);
             resumed_at.push(store.applied().position.0);
             if store.applied().fold != unharmed.applied().fold {
-                assert!(apply(&*store, spec.kind, &fold, &importer).unwrap());
+                assert_eq!(apply(&*store, spec.kind, &fold, &importer).unwrap().len(), 1);
             }
             assert_eq!(state(&*store), state(&*unharmed));
         }

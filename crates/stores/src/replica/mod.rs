@@ -10,12 +10,14 @@
 //! No [`JobClass`] ever has more jobs in flight than its width, so a host's queues need no limits.
 //! Work queues here instead, where it can be batched, refused or dropped.
 
+mod apply_usage;
 mod confirmation;
 mod digests;
 pub(crate) mod donor;
 mod feed;
 mod job;
 mod queries;
+mod read_usage;
 mod recipient;
 mod refill;
 mod replayer;
@@ -31,8 +33,8 @@ use std::time::Duration;
 use bytes::Bytes;
 use meridian_model::query::Query;
 use meridian_model::{
-    Cluster, FoldNumber, Index, Instant, Lane, LogId, Name, Peer, Position, RestoredHistory,
-    StoreKind,
+    Attributes, Cluster, FoldNumber, Index, Instant, Lane, LogId, Name, Peer, Position,
+    RestoredHistory, StoreKind,
 };
 use meridian_protocol::disk::TapeId;
 use meridian_protocol::records::Watermark;
@@ -45,6 +47,7 @@ use meridian_protocol::{
 use meridian_replication::{EARLY_BYTES, Follower, StandbyRouter, TapeSource};
 
 use crate::{Recipes, SaveUrgency, Store};
+use apply_usage::ApplyUsage;
 use confirmation::Confirmation;
 use donor::{Donor, SeedRequest};
 use job::{Importer, JobKind, JobOutcome};
@@ -85,6 +88,8 @@ pub struct StoreReplica {
     partners: Vec<Peer>,
     routes: SeedRoutes,
     importer: Arc<Importer>,
+    attributes: Arc<Attributes>,
+    usage: ApplyUsage,
     follower: Follower,
     confirmation: Confirmation,
     refill: Refill,
@@ -223,6 +228,8 @@ impl StoreReplica {
             partners: cluster.seeding_partners(me),
             routes: SeedRoutes::new(me, local.clone()),
             importer: Arc::new(Importer::new(recipes, cluster.shard_buckets(kind, shard))),
+            attributes: Arc::new(cluster.attributes().clone()),
+            usage: ApplyUsage::new(cluster, me.region(), kind),
             follower,
             refill: Refill::new(now, &local),
             confirmation: Confirmation::new(local, store.applied()),
@@ -296,10 +303,12 @@ impl StoreReplica {
                 complete,
                 is_foreign,
                 lacks,
+                work,
                 urgency,
                 wants_compaction,
             } => {
                 self.wants_compaction |= wants_compaction;
+                self.usage.on_applied(work, done.processor_time);
                 self.unrestored = lacks.map(|history| (mark.fold.next(), history));
                 // The log may have been put back since that was spooled.
                 if self.spooler.holds(self.applied.fold.next()) {
@@ -327,7 +336,7 @@ impl StoreReplica {
                 self.compacting = false;
                 self.wants_compaction |= has_more;
             }
-            JobOutcome::Answered(class, left) => self.queries.answered(class, left),
+            JobOutcome::Answered(class, left) => self.queries.answered(now, class, left),
             JobOutcome::AnsweredCostly(meter) => self.queries.answered_costly(&meter),
             JobOutcome::Digested(meter, answer) => self.queries.digests.finished(&meter, answer),
             JobOutcome::ChunkRead(result) => self.donor.chunk_read(result, &mut self.outbox),
@@ -449,6 +458,11 @@ impl StoreReplica {
         }
     }
 
+    /// Whether its disk has more than the reserve left. Writes are refused while no copy has.
+    pub fn set_room(&mut self, has_room: bool) {
+        self.usage.has_room = has_room;
+    }
+
     fn tick(&mut self, now: Instant, effects: &mut Vec<Effect>) {
         let earlier = effects.len();
         effects.append(&mut self.outbox);
@@ -493,6 +507,7 @@ impl StoreReplica {
         if now >= self.beat_at {
             self.beat_at = now.next_beat(HEARTBEAT);
             self.confirmation.ask(now, self.applied, effects);
+            self.usage.report(now, self.follower.source(), effects);
             self.queries.heartbeat(now);
             self.donor.expire(now);
         }
@@ -592,7 +607,8 @@ impl StoreReplica {
         {
             self.applying = true;
             let (records, importer) = (self.backlog.take(), Arc::clone(&self.importer));
-            self.jobs.push(StoreJob(JobKind::Apply { records, kind: self.kind, importer }));
+            let (kind, attributes) = (self.kind, Arc::clone(&self.attributes));
+            self.jobs.push(StoreJob(JobKind::Apply { records, kind, importer, attributes }));
         }
         let is_unsaved = |fold| self.saved.fold < fold && fold <= self.applied.fold;
         let is_wanted = is_unsaved(self.wanted) || self.refill.target(now).is_some_and(is_unsaved);
@@ -681,6 +697,7 @@ impl Role for StoreReplica {
                     self.kind == StoreKind::Stream && self.retention != cluster.retention();
                 self.retention = cluster.retention();
                 self.is_being_built = cluster.is_being_built(self.me);
+                self.attributes = Arc::new(cluster.attributes().clone());
                 self.siblings = cluster.siblings(self.me);
                 self.archives = replayer::archives_of(&cluster, self.me);
                 self.replayer.iter_mut().for_each(|it| it.set_donors(&self.archives));

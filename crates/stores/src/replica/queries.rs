@@ -17,6 +17,7 @@ use meridian_protocol::{CorrelationId, Effect, Message, Preemption, QueryRequest
 
 use super::digests::DigestJobs;
 use super::job::{JobClass, JobKind, QueryResponse, QueuedQuery, StoreJob};
+use super::read_usage::ReadUsage;
 use crate::QueryMeter;
 
 /// What one queue may hold: some 25,000 small gets. Queries past it are refused.
@@ -30,6 +31,8 @@ const URGENT_JOB_BYTES: (usize, usize) = (5 << 10, 80 << 10);
 #[derive(Clone)]
 pub(super) struct WaitingQuery {
     pub(super) request: QueuedQuery,
+    /// When the store had its position.
+    ready: Instant,
     until: Instant,
     weight: usize,
 }
@@ -62,6 +65,7 @@ pub(super) struct QueryScheduler {
     parked_bytes: usize,
     arrivals: u64,
     queues: BTreeMap<JobClass, JobQueue>,
+    usage: ReadUsage,
     pub(super) digests: DigestJobs,
     /// The answers that no job sends.
     replies: BTreeMap<Peer, Vec<(CorrelationId, QueryResponse)>>,
@@ -93,8 +97,12 @@ impl QueryScheduler {
         for QueryRequest { correlation_id: id, at, once, timeout, budget, holder, query } in asked {
             let weight = size_of::<WaitingQuery>() + query.cost();
             let request = QueuedQuery { from, id, at, budget, holder, query };
-            let waiting =
-                WaitingQuery { request, until: now + timeout.min(limits::TIMEOUT), weight };
+            let waiting = WaitingQuery {
+                request,
+                ready: now,
+                until: now + timeout.min(limits::TIMEOUT),
+                weight,
+            };
             if once.max(at) <= applied {
                 self.enqueue(now, waiting);
                 continue;
@@ -111,7 +119,8 @@ impl QueryScheduler {
         }
     }
 
-    pub(super) fn answered(&mut self, class: JobClass, left: Vec<WaitingQuery>) {
+    pub(super) fn answered(&mut self, now: Instant, class: JobClass, left: Vec<WaitingQuery>) {
+        self.usage.on_finished(now, class);
         self.queues.entry(class).or_default().in_flight -= 1;
         left.into_iter().for_each(|waiting| self.join(JobClass::Disk, waiting));
     }
@@ -147,18 +156,19 @@ impl QueryScheduler {
             self.enqueue(now, waiting);
         }
         for (class, queue) in &mut self.queues {
-            jobs.extend(std::iter::from_fn(|| queue.job(now, *class)));
+            jobs.extend(std::iter::from_fn(|| queue.job(now, *class, &mut self.usage)));
         }
         self.digests.tick(now, jobs, |to, id, response| {
             self.replies.entry(to).or_default().push((id, response));
         });
         for (gateway, answers) in std::mem::take(&mut self.replies) {
-            effects.send(gateway, Message::Answers { applied, answers });
+            effects.send(gateway, Message::Answers { applied, usage: self.usage.last, answers });
         }
     }
 
     /// Drops expired queries, and sends keep-alives for the costly ones.
     pub(super) fn heartbeat(&mut self, now: Instant) {
+        self.usage.end_round(now);
         self.remove(|until| until < now);
         for queue in self.queues.values_mut() {
             let has_moved = |it: &mut RunningQuery| it.spent.replace(it.meter.spent()) != it.spent;
@@ -199,7 +209,7 @@ impl QueryScheduler {
         match job_class_of(&waiting.request) {
             JobClass::Digest if self.digests.ask(now, &waiting.request, waiting.until) => {}
             JobClass::Digest => self.refuse(&waiting),
-            class => self.join(class, waiting),
+            class => self.join(class, WaitingQuery { ready: now, ..waiting }),
         }
     }
 
@@ -243,7 +253,7 @@ impl JobQueue {
         gone
     }
 
-    fn job(&mut self, now: Instant, class: JobClass) -> Option<StoreJob> {
+    fn job(&mut self, now: Instant, class: JobClass, usage: &mut ReadUsage) -> Option<StoreJob> {
         if self.in_flight == class.width() {
             if class == JobClass::Costly(QueryBudget::Unlimited) {
                 self.preempt(now);
@@ -265,7 +275,7 @@ impl JobQueue {
                 meter: meter.clone(),
                 spent: None,
             });
-            return Some(StoreJob(JobKind::AnswerCostly { request, meter }));
+            return Some(StoreJob(JobKind::AnswerCostly { request, usage: usage.last, meter }));
         }
         let (mut bytes, mut requests) = (first.weight, vec![first]);
         let share = self.bytes / (class.width() - self.in_flight + 1);
@@ -276,7 +286,8 @@ impl JobQueue {
             bytes += next.weight;
             requests.push(next);
         }
-        Some(StoreJob(JobKind::Answer { class, requests }))
+        usage.on_started(class, requests.len(), requests[0].ready);
+        Some(StoreJob(JobKind::Answer { class, requests, usage: usage.last }))
     }
 
     /// A query with no limit may run for minutes, so its holder leaves the other threads to others.

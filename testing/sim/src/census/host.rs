@@ -317,7 +317,12 @@ impl CensusHost {
                 self.callers.insert(self.calls, caller);
                 // Every client has been answered before, though long ago.
                 let bookmark = self.oldest_bookmark.clone();
-                gateway.call(now, CallId(self.calls), CallRequest { call, bookmark, timeout });
+                gateway.call(
+                    now,
+                    CallId(self.calls),
+                    Default::default(),
+                    CallRequest { call, bookmark, timeout },
+                );
             }
             _ => unreachable!("{} was sent what is meant for another kind of role", role.peer),
         }

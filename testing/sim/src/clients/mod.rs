@@ -21,6 +21,7 @@ pub(crate) use data::{imported, set, transact};
 use meridian_model::api::{Call, CallRequest, CallResponse, Code, Error, IdempotencyKey, Reply};
 use meridian_model::{Bookmark, Peer, Position, Region, RequestId, Stamp};
 use meridian_roles::gateway::CallId;
+use meridian_roles::gateway::CallerId;
 pub(crate) use token::SimToken;
 
 use crate::oracle::{CallContext, ExpectedBookmark, OperationId, idempotency_key_of, position_in};
@@ -71,6 +72,8 @@ pub(crate) struct SimClient {
     rng: SimRng,
     region: Region,
     identity: Rc<RefCell<ClientIdentity>>,
+    /// `None` for one that makes each call apart, as over HTTP.
+    connection: Option<u64>,
     session: TrackedBookmark,
     /// Where clients leave their bookmarks for each other.
     shared_bookmarks: Rc<RefCell<TrackedBookmark>>,
@@ -92,6 +95,7 @@ pub(crate) fn start(sim: &Sim, end: Duration) -> Vec<TaskHandle> {
     for region in sim.plan.cluster.regions() {
         for number in 0..sim.plan.clients_per_region {
             let mut client = SimClient::new(sim, region, &format!("client-{number}"));
+            client.connection = (number % 3 > 0).then_some(clients.len() as u64);
             client.shared_bookmarks = shared_bookmarks.clone();
             if let Some(namesake) = clients.last().filter(|_| client.rng.chance(0.3)) {
                 client.identity = namesake.identity.clone();
@@ -134,6 +138,7 @@ impl SimClient {
             region,
             session: TrackedBookmark::default(),
             shared_bookmarks: Rc::default(),
+            connection: None,
             gateway_index: 0,
             stamps: None,
             cursor: None,
@@ -295,7 +300,12 @@ impl SimClient {
         // Clients use longer timeouts when regions are seconds apart.
         let timeout = timeout * (1 + (2 * self.sim.plan.longest_round_trip()).as_secs() as u32);
         let token = self.identity.borrow().token.clone();
-        let context = CallContext { cover: session.cover.clone(), token, ..CallContext::default() };
+        let from = CallerId {
+            holder: token.as_ref().map(|it| it.holder().clone()),
+            session: self.connection,
+        };
+        let context =
+            CallContext { cover: session.cover.clone(), token, from, ..CallContext::default() };
         (CallRequest { call, bookmark: session.bookmark.clone(), timeout }, context)
     }
 

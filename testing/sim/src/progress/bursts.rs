@@ -92,6 +92,11 @@ async fn offer(
 fn assert_served(seconds: &[Vec<Duration>], capacity: u32) {
     let commits = |it: &Vec<Duration>| it.iter().filter(|it| **it < Duration::MAX).count();
     let commits = Vec::from_iter(seconds.iter().map(commits));
+    let worst = commits.windows(3).map(|it| it.iter().sum::<usize>()).min().unwrap();
+    println!(
+        "the worst 3 s had {}% of the capacity: {commits:?}",
+        100 * worst / 3 / capacity as usize
+    );
     let least = 3 * capacity as usize * 7 / 10;
     let is_served = commits.windows(3).all(|it| it.iter().sum::<usize>() >= least);
     assert!(is_served, "commits collapsed: {commits:?}");
@@ -172,9 +177,7 @@ fn and_one_that_is_at_other_gateways() {
     transact_beside_a_flood(1);
 }
 
-// Known issue: commits-collapse.
 #[test]
-#[should_panic(expected = "commits collapsed")]
 fn most_of_the_capacity_goes_to_a_burst_of_transactions_in_a_flood_of_writes() {
     tell(1, SimPlan::demo(), async |sim| {
         let gateways = peers(sim, |it| matches!(it, Peer::Gateway { .. }));
@@ -277,9 +280,7 @@ async fn commit_far_away(sim: &Sim, seconds: i64) {
     sim.join(&tasks).await;
 }
 
-// Known issue: distant-transactions-expire.
 #[test]
-#[should_panic(expected = "it ended as Some(Expired")]
 fn distant_transactions_commit_as_a_flood_begins() {
     tell(1, far_west(), async |sim| {
         let (load, caller) = (SteadyLoad::new(sim), sim.clone());

@@ -27,11 +27,17 @@ fn describe(serial: i64, text: &str) -> Call {
     }
 }
 
-/// Each gateway lets its first one in. It is the leaders that pace them, whoever sends them.
+fn limit_indexes(sim: &Sim, texts_per_s: Option<u32>) {
+    let indexes = peers(sim, |it| matches!(it, Peer::Store { kind: StoreKind::Index, .. }));
+    indexes.iter().for_each(|index| sim.world().limit_speed(*index, texts_per_s));
+}
+
+/// The indexes take two million words a second.
 #[test]
-fn the_leaders_pace_a_burst_of_long_texts_from_many_gateways() {
+fn a_burst_of_long_texts_from_many_gateways_goes_in_at_about_the_indexes_pace() {
     const WORDS: usize = 200_000;
     tell(1, SimPlan::with_gateways(10), async |sim| {
+        limit_indexes(sim, Some(10));
         let (text, merged) = ("fish ".repeat(WORDS), Rc::new(RefCell::new(Vec::new())));
         let gateways = peers(sim, |it| matches!(it, Peer::Gateway { .. }));
         let send = |(serial, gateway): (i64, Peer)| {
@@ -43,6 +49,7 @@ fn the_leaders_pace_a_burst_of_long_texts_from_many_gateways() {
             })
         };
         sim.join(&Vec::from_iter((1..).zip(gateways).map(send))).await;
+        limit_indexes(sim, None);
         let merged = merged.borrow();
         assert_eq!(merged.len(), 30);
         for from in merged.iter() {
@@ -57,8 +64,7 @@ fn the_leaders_pace_a_burst_of_long_texts_from_many_gateways() {
 #[test]
 fn a_burst_that_the_indexes_are_too_slow_for_does_not_pile_up_before_searches() {
     tell(1, SimPlan::with_gateways(10), async |sim| {
-        let indexes = peers(sim, |it| matches!(it, Peer::Store { kind: StoreKind::Index, .. }));
-        indexes.iter().for_each(|index| sim.world().limit_speed(*index, Some(4)));
+        limit_indexes(sim, Some(4));
         let gateways = peers(sim, |it| matches!(it, Peer::Gateway { .. }));
         let (text, asked) = ("fish ".repeat(200_000), gateways[0]);
         let send = |(serial, gateway): (i64, Peer)| {
@@ -77,7 +83,7 @@ fn a_burst_that_the_indexes_are_too_slow_for_does_not_pile_up_before_searches() 
             sim.sleep(Duration::from_millis(200)).await;
         }
         sim.join(&writers).await;
-        indexes.iter().for_each(|index| sim.world().limit_speed(*index, None));
+        limit_indexes(sim, None);
         assert!(longest < Duration::from_secs(1), "a search waited for {longest:?}");
     });
 }

@@ -136,6 +136,7 @@ impl World {
                 (ProcessInput::Call(id, call), SimRole::Gateway(gateway)) => {
                     let (request, mut context) = *call;
                     context.index = volatile.index;
+                    let from = context.from.clone();
                     self.trace.print(Detail::Calls, time, format_args!("{me} {id:?} {request:?}"));
                     if self.oracle.has_logged(&request.call) {
                         self.coverage.note("client: write resent after it was logged");
@@ -148,7 +149,7 @@ impl World {
                         context,
                     );
                     volatile.calls.insert(id.0, now + request.timeout);
-                    gateway.call(now, id, request);
+                    gateway.call(now, id, from, request);
                 }
                 _ => unreachable!("{me} was sent what is meant for another kind of role"),
             }
@@ -308,10 +309,12 @@ impl World {
         };
         let (before, is_apply) = (store.applied().position, job.job_class() == JobClass::Apply);
         match job.run(&CostlyStore(&**store)) {
-            Ok(done) => {
+            Ok(mut done) => {
                 let applied =
                     if is_apply { store.applied().point().entries_since(before) } else { 0 };
-                let delay = self.rng.up_to(SCHEDULING) + self.processes[pid].work_time(applied);
+                let work_time = self.processes[pid].work_time(applied);
+                done.processor_time = Some(work_time);
+                let delay = self.rng.up_to(SCHEDULING) + work_time;
                 let done = ProcessInput::Done(boot, Box::new(done));
                 self.queue.after(delay, SimEvent::Arrive(pid, done));
             }

@@ -46,6 +46,8 @@ pub(super) struct SharedCore {
     is_busy: bool,
     waiting: VecDeque<Pid>,
     used: CoreUse,
+    /// All the turns that have ended.
+    busy: Duration,
 }
 
 impl Prices {
@@ -70,8 +72,8 @@ impl World {
     }
 
     pub(crate) fn add_core(&mut self, users: Vec<Peer>, prices: Prices) {
-        let (is_busy, waiting, used) = Default::default();
-        self.cores.push(SharedCore { users, prices, is_busy, waiting, used });
+        let (is_busy, waiting, used, busy) = Default::default();
+        self.cores.push(SharedCore { users, prices, is_busy, waiting, used, busy });
     }
 
     /// Of this process's core, since the last call.
@@ -120,7 +122,11 @@ impl World {
         let SharedCore { prices, is_busy, waiting, .. } = &mut self.cores[core];
         *is_busy = !waiting.is_empty();
         let (prices, Some(pid)) = (*prices, waiting.pop_front()) else { return };
-        let process = &self.processes[pid];
+        let process = &mut self.processes[pid];
+        if let Some(volatile) = &mut process.volatile {
+            let now = volatile.clock.read(self.queue.now());
+            volatile.hosted.role().note_busy(now, self.cores[core].busy);
+        }
         let inputs = process.volatile.iter().flat_map(|it| &it.inbox);
         let for_inputs: Duration = inputs.map(|it| prices.of(it)).sum();
         take_verdict_counts();
@@ -133,6 +139,7 @@ impl World {
             + prices.per_byte_read * read.bytes as u32
             + prices.of_verdicts([learned, split]);
         self.queue.after(turn, SimEvent::CoreFree(core));
+        self.cores[core].busy += turn;
         let used = &mut self.cores[core].used;
         used.longest_turn = used.longest_turn.max(turn);
         used.reads_in_turns += read.in_turns;

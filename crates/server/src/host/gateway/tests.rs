@@ -1,5 +1,6 @@
-//! A gateway behind its front end and its host's queue, with a clock that the test moves.
+//! A gateway behind its front end, with a clock that the test moves.
 
+use meridian_flow::{Grant, Rates};
 use meridian_model::api::{Ack, PlainWrite};
 use meridian_model::cluster::ClusterFile;
 use meridian_model::{BlockId, Cluster, ClusterId, Epoch, Lane, Peer, Region, ValueRef};
@@ -19,7 +20,6 @@ fn hosted_gateway(cluster: &Arc<Cluster>) -> HostedGateway {
     HostedGateway {
         role: meridian_roles::gateway::Gateway::new(cluster.clone(), me, BootId(1), now),
         callers: UnorderedMap::default(),
-        writes: WriteQueue::new(),
         calls: 0,
         check_at: now,
         keyring: None,
@@ -30,9 +30,10 @@ fn hosted_gateway(cluster: &Arc<Cluster>) -> HostedGateway {
     }
 }
 
-/// The hub says that the region is open, and that its stores are too far behind for plain writes.
+/// The hub says that the region is open, and grants nothing.
 fn news_of_overload() -> Vec<InboxItem> {
-    let (queue, folded) = (Duration::from_millis(300), vec![BlockId::default()]);
+    let grant = Grant { rates: Rates::default(), prepaid_percent: 0, queue: Duration::ZERO };
+    let (grant, folded) = (Some(Box::new(grant)), vec![BlockId::default()]);
     let leader = Some(LeaderHint { term: 1, lane: Lane(0) });
     let metadata = RegionMetadata {
         revision: (BootId(0), 1),
@@ -46,7 +47,7 @@ fn news_of_overload() -> Vec<InboxItem> {
         disk_pressure: DiskPressure::Normal,
         stripe_disk_pressure: Vec::new(),
     };
-    let mut progress = CertifierProgress { queue, folded, ..CertifierProgress::default() };
+    let mut progress = CertifierProgress { grant, folded, ..CertifierProgress::default() };
     progress.head.fold.0 = 1;
     let from = Peer::Hub { region: EAST, lane: Lane(0) };
     let item = |message| InboxItem::Input(Input::Message { from, message });
@@ -104,18 +105,14 @@ async fn a_flood_of_writes_is_refused_in_time() {
     assert!(last <= IN_TIME, "a write was refused after {last:?}");
 }
 
-/// A write's wait in the [`WriteQueue`] counts towards the 1.6 s.
 #[tokio::test]
-async fn and_so_it_is_on_a_busy_core() {
+async fn a_flood_of_writes_is_refused_in_time_on_a_busy_core() {
     let last = last_refusal(Duration::from_millis(20)).await;
     assert!(last <= IN_TIME, "a write was refused after {last:?}");
 }
 
-/// Nothing is refused while it is in the [`WriteQueue`], which here takes longer than that to drain.
-// Known issue: refusals-come-late.
 #[tokio::test]
-#[should_panic(expected = "a write was refused after")]
-async fn and_on_a_starved_one() {
+async fn a_flood_of_writes_is_refused_in_time_on_a_starved_core() {
     let last = last_refusal(Duration::from_millis(125)).await;
     assert!(last <= IN_TIME, "a write was refused after {last:?}");
 }

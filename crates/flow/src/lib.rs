@@ -1,0 +1,42 @@
+//! Flow control: admission by reported capacity.
+//!
+//! 1. Whatever can be a bottleneck is a [`Resource`]. Its owner reports its [`Usage`] every round,
+//!    and [`Capacity`] turns that into the rate that may be used.
+//! 2. The [`Allocator`] shares that rate: by [`Class`], and then evenly among regions and gateways.
+//!    Every hub runs one, so there is no leader.
+//! 3. Each gateway's [`Scheduler`] starts a call once it has been granted all of its [`Claim`].
+//!    Until then the call waits for the resource that it lacks, and holds up no call that does not
+//!    need that one. A [`Refusal`] names the resource.
+//!
+//! **A new bottleneck may add a resource, and never a queue or a controller.** The nearest relatives
+//! are FoundationDB's Ratekeeper and the Rate Control Protocol. See `journal/reported-capacity.md`.
+
+mod allocator;
+mod bucket;
+mod capacity;
+mod fair_queue;
+mod line;
+mod resource;
+mod scheduler;
+mod usage;
+mod wait_queue;
+pub mod work;
+
+use std::time::Duration;
+
+pub use allocator::{Allocator, Grant, Rates, ResourceStatus};
+pub use bucket::Bucket;
+pub use capacity::{Capacity, Profile};
+pub use resource::{Class, Resource, Shared};
+pub use scheduler::{Claim, Scheduler};
+pub use usage::{BusyShare, Meter, Usage};
+pub use wait_queue::{Caller, Connection, Refusal};
+
+/// How often usage, demand and grants are exchanged.
+pub const ROUND: Duration = Duration::from_millis(100);
+
+/// Moves an average towards one round's sample.
+fn smooth(average: &mut f64, sample: f64) {
+    const WEIGHT: f64 = 0.3;
+    *average += (sample - *average) * WEIGHT;
+}

@@ -1,0 +1,54 @@
+//! The messages of [flow control](meridian_flow). Each is sent once a heartbeat.
+//!
+//! ```text
+//! store --usage--> stripe replica --usage--> hub <--usage and demand--> the other hubs
+//!                                 gateway --demand--> hub --grant--> gateway
+//! ```
+
+use meridian_flow::{Rates, Usage};
+use meridian_model::{HistoryLength, Peer};
+use serde::{Deserialize, Serialize};
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum FlowMessage {
+    /// A key-value store or an index to the source of its feed.
+    Applying(Usage),
+    /// A stripe replica to its region's hubs: for the stores that it feeds.
+    Stores(Vec<(Peer, Usage)>),
+    /// Any store to its region's hubs, while only the reserve is left of its disk.
+    NoRoom,
+    /// Between hubs.
+    Region(Box<RegionFlow>),
+}
+
+/// One hub's view of its region.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct RegionFlow {
+    pub is_open: bool,
+    pub cores: Usage,
+    pub hubs: Usage,
+    pub stripes: Usage,
+    /// `None` if no copy is running.
+    pub kv: Option<Usage>,
+    pub index: Option<Usage>,
+    /// Its stores that have [no room](FlowMessage::NoRoom).
+    pub full: Vec<Peer>,
+    /// Of all its gateways.
+    pub demand: Rates,
+}
+
+/// What a gateway tells a hub.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Subscription {
+    /// How much it has of the log's history.
+    pub known: HistoryLength,
+    /// Only at its heartbeat.
+    pub demand: Option<Box<Demand>>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Demand {
+    pub rates: Rates,
+    /// The calls that it has served, how busy its thread is, and how late that runs.
+    pub cores: Usage,
+}

@@ -1,0 +1,40 @@
+//! What a gateway sees of the [cores](meridian_flow::Shared::Cores): the work that it has served, how
+//! much of the time its thread runs or waits to, and how long a usual get takes.
+//!
+//! A get needs almost no work and crosses no wide-area link. So its time is that of waiting for
+//! threads, and for a store to catch up, which is just what a transaction suffers.
+
+use std::time::Duration;
+
+use meridian_flow::{BusyShare, Claim, Meter, Resource, Shared, Usage};
+use meridian_model::Instant;
+use meridian_model::api::Call;
+
+use super::Task;
+
+#[derive(Default)]
+pub(super) struct CoreUsage {
+    pub(super) thread: BusyShare,
+    served: Meter,
+    /// How long each of this round's light gets took.
+    gets: Vec<Duration>,
+}
+
+impl CoreUsage {
+    pub(super) fn on_served(&mut self, now: Instant, task: &Task) {
+        let cores = |claim: &Claim| claim.amount(Resource::Shared(Shared::Cores));
+        self.served.add(task.admitted.as_ref().map_or(0.0, cores));
+        if matches!(task.call, Call::Read { .. }) && !task.is_slow {
+            self.gets.push(now - task.proceeded);
+        }
+    }
+
+    /// Ends the round that was `due` to end then.
+    pub(super) fn end_round(&mut self, now: Instant, due: Instant) -> Usage {
+        self.gets.sort_unstable();
+        let usual = self.gets.get(self.gets.len() / 2).copied().unwrap_or_default();
+        self.gets.clear();
+        let done = self.served.take(now, Duration::ZERO).done;
+        Usage::new(done.into(), self.thread.get(), usual.max(now - due))
+    }
+}
