@@ -19,8 +19,9 @@ use meridian_protocol::turns::{
 };
 use meridian_protocol::{CorrelationId, Effect, LeaderHint, Message, SendTo};
 
+use super::timeouts::SWEEP;
 use super::view::REGION_METADATA_LIFE;
-use super::{Freshness, Gateway, RETRY_HINT, SWEEP, Task, TaskId, TaskResult, TaskStage};
+use super::{Freshness, Gateway, RETRY_HINT, Task, TaskId, TaskResult, TaskStage};
 
 /// A little longer than the leader keeps anyone waiting for entry.
 const ENTRY_LIMIT: Duration = Duration::from_millis(400);
