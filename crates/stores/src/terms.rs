@@ -175,6 +175,19 @@ pub(crate) fn describe_format(formats: &mut impl FormatRegistry) {
         let term = Term::exact("n", ValueRef::Float(number));
         formats.sample(format, &format!("term of {number:?}"), term.as_bytes());
     }
+    let long = "x".repeat(OrderedTerm::SHORT_BYTES);
+    let ordered = TermKinds { exact: false, words: false, ordered: true };
+    let mut terms = Vec::new();
+    for value in [
+        ValueRef::Integer(i64::MAX),
+        ValueRef::Float(-0.5),
+        ValueRef::String(&long),
+        ValueRef::Boolean(true),
+        ValueRef::Bytes(b"b"),
+    ] {
+        Term::default().visit(ordered, "n", value, |term| terms.extend(term.as_bytes()));
+    }
+    formats.sample(format, "hash of ordered terms", &codec::hash(&terms).to_le_bytes());
     // The other planes are empty, or for private use.
     let characters = ('\0'..='\u{3ffff}').chain('\u{e0000}'..='\u{e0fff}');
     let mut terms = Vec::new();

@@ -9,7 +9,7 @@ use std::ops::Range;
 
 use meridian_model::Position;
 
-use super::doc_set::DocSet;
+use super::doc_set::{DocSet, DocWord};
 use super::lexicon::Posting;
 use super::overflow::Overflow;
 use super::recent::AsOf;
@@ -24,9 +24,11 @@ const STEP: usize = 1 << 16;
 /// The same, while each may need a lookup in the overflow.
 const OVERFLOW_STEP: usize = 1 << 9;
 
-/// The work of passing over one change or flushed posting; and of examining a value or a recent posting.
+/// The work of passing over one change; and of examining a value or a recent posting.
 const SCAN_WORK: usize = 2;
 const EXAMINE_WORK: usize = 16;
+/// The work of taking one word of flushed postings.
+const WORD_WORK: usize = 6;
 /// The work of finding an entity's last change in memory.
 const CHECK_WORK: usize = 64;
 
@@ -38,6 +40,11 @@ pub(super) trait ValueSink {
     fn wants(&self, value: &[u8]) -> bool;
 
     fn take(&mut self, entity: DocId, value: &[u8]) -> AnswerResult<()>;
+
+    /// Whether to give it a block's greatest values first.
+    fn is_descending(&self) -> bool {
+        false
+    }
 
     /// The pages of a zone are read in ascending order of this.
     fn urgency(&self, _page: Span) -> KeyPrefix {
@@ -73,11 +80,12 @@ impl ColumnReader<'_> {
             if changed.is_none() {
                 let shared = self.index.retained(self.view)?;
                 let flushed = self.flushed(&shared, zone, term)?;
-                if flushed.len() <= step(&shared)
-                    && let Some(left) = allowance.checked_sub(flushed.len() * CHECK_WORK)
+                let count = flushed.iter().map(|it| it.bits.count_ones() as usize).sum::<usize>();
+                if count <= step(&shared)
+                    && let Some(left) = allowance.checked_sub(count * CHECK_WORK)
                 {
                     allowance = left;
-                    for entity in flushed {
+                    for entity in flushed.into_iter().flat_map(DocWord::members) {
                         if !self.has_changed(&shared, entity)? {
                             found.insert(entity);
                         }
@@ -90,7 +98,9 @@ impl ColumnReader<'_> {
                 None => changed.insert(self.changed()?),
             };
             let flushed = self.flushed(&*self.index.retained(self.view)?, zone, term)?;
-            flushed.into_iter().filter(|it| !changed.contains(*it)).for_each(|it| found.insert(it));
+            for DocWord { nth, bits } in flushed {
+                found.insert_word(DocWord { nth, bits: bits & !changed.word(nth) });
+            }
         }
         Ok(())
     }
@@ -197,18 +207,21 @@ impl ColumnReader<'_> {
     }
 
     /// The entities that the zone's page lists, including stale ones.
-    fn flushed(&self, shared: &IndexShared, zone: Zone, term: &Term) -> AnswerResult<Vec<DocId>> {
-        let (Index { engine, layout, .. }, term, mut offsets) =
-            (self.index, term.as_bytes(), Vec::new());
+    fn flushed(&self, shared: &IndexShared, zone: Zone, term: &Term) -> AnswerResult<Vec<DocWord>> {
+        let (Index { engine, layout, .. }, term) = (self.index, term.as_bytes());
+        let (first, mut words, mut read) = (DocWord::only(layout.join(zone, 0)).nth, Vec::new(), 0);
         shared.pages.read(&**engine, (zone, layout.hash(term)), |page| {
             let lists = page::read(page)?;
-            let list = lists.iter().find(|it| (it.term.0, it.column) == (term, self.column));
-            list.inspect(|list| list.unpack_into(&mut offsets));
+            let own = lists.iter().filter(|it| (it.term.0, it.column) == (term, self.column));
+            own.flat_map(page::PackedList::words).for_each(|word| {
+                let (nth, bits) = (first + word.nth, word.bits & self.among.word(first + word.nth));
+                words.extend((bits != 0).then_some(DocWord { nth, bits }));
+                read += 1;
+            });
             Ok(())
         })?;
-        self.view.meter.spend(LOOKUP_WORK + term.len() + SCAN_WORK * offsets.len())?;
-        offsets.retain(|offset| self.among.contains(layout.join(zone, *offset)));
-        Ok(offsets.into_iter().map(|offset| layout.join(zone, offset)).collect())
+        self.view.meter.spend(LOOKUP_WORK + term.len() + WORD_WORK * read)?;
+        Ok(words)
     }
 
     /// Every entity that [has changed](Self::has_changed). It holds for pages that are read later.
@@ -272,13 +285,15 @@ impl ColumnReader<'_> {
 
     /// The zone's blocks that may have a value in `wanted`, with their spans where those are known.
     fn blocks(&self, zone: Zone, wanted: Span) -> AnswerResult<Vec<(Range<DocId>, Option<Span>)>> {
-        let (layout, shared) = (self.index.layout, self.index.retained(self.view)?);
+        let (layout, spans) =
+            (self.index.layout, self.index.retained(self.view)?.spans.of(zone, self.column));
         let entities = layout.join(zone, 0)..layout.join(zone + 1, 0).min(self.entities);
         let (size, mut blocks) = (layout.block_size(), Vec::new());
         for block in entities.step_by(size as usize).map(|first| first..first + DocId::from(size)) {
             if self.among.may_overlap(&block) {
                 self.view.meter.spend(CHECK_WORK)?;
-                let span = shared.spans.get(self.page_of(OrderedTerm::Short, block.start));
+                let span =
+                    spans.get((layout.split(block.start).1 / size) as usize).copied().flatten();
                 if !span.unwrap_or(Span::ALL).intersect(wanted).is_empty() {
                     blocks.push((block, span));
                 }
@@ -294,11 +309,15 @@ impl ColumnReader<'_> {
         sink: &mut impl ValueSink,
     ) -> AnswerResult<()> {
         let shared = self.index.retained(self.view)?;
-        let id @ (zone, number) = self.page_of(OrderedTerm::Short, block.start);
+        let (zone, number) = self.page_of(OrderedTerm::Short, block.start);
         let row = self.index.engine.get(&RowTable::Pages.key(zone, number))?;
-        let lists = read_lists(row.as_deref())?;
+        let mut lists = read_lists(row.as_deref())?;
+        if sink.is_descending() {
+            lists.reverse();
+        }
         if !is_span_known {
-            shared.spans.note_read(id, Span::of(lists.iter().map(|list| list.term.0)));
+            let span = Span::of(lists.iter().map(|list| list.term.0));
+            shared.spans.note_read(self.index.layout, block.start, self.column, span);
         }
         self.view.meter.spend(LOOKUP_WORK + EXAMINE_WORK * lists.len())?;
         let mut offsets = Vec::new();

@@ -4,6 +4,25 @@ use std::ops::Range;
 
 use super::rows::DocId;
 
+/// Some of the `nth` run of 64 doc ids.
+#[derive(Clone, Copy)]
+pub(super) struct DocWord {
+    pub(super) nth: usize,
+    pub(super) bits: u64,
+}
+
+impl DocWord {
+    pub(super) fn only(entity: DocId) -> Self {
+        Self { nth: (entity / 64) as usize, bits: 1 << (entity % 64) }
+    }
+
+    pub(super) fn members(self) -> impl Iterator<Item = DocId> {
+        let rests = std::iter::successors(Some(self.bits), |it| Some(it & it.wrapping_sub(1)));
+        let bits = rests.take_while(|rest| *rest != 0).map(u64::trailing_zeros);
+        bits.map(move |bit| self.nth as DocId * 64 + DocId::from(bit))
+    }
+}
+
 #[derive(Clone)]
 pub(super) struct DocSet(Vec<u64>);
 
@@ -18,19 +37,26 @@ impl DocSet {
     }
 
     pub(super) fn insert(&mut self, entity: DocId) {
-        if let Some(word) = self.0.get_mut((entity / 64) as usize) {
-            *word |= 1 << (entity % 64);
-        }
+        self.insert_word(DocWord::only(entity));
+    }
+
+    pub(super) fn insert_word(&mut self, DocWord { nth, bits }: DocWord) {
+        self.0.get_mut(nth).into_iter().for_each(|word| *word |= bits);
     }
 
     pub(super) fn contains(&self, entity: DocId) -> bool {
-        self.0.get((entity / 64) as usize).is_some_and(|word| word >> (entity % 64) & 1 == 1)
+        let DocWord { nth, bits } = DocWord::only(entity);
+        self.word(nth) & bits != 0
+    }
+
+    pub(super) fn word(&self, nth: usize) -> u64 {
+        self.0.get(nth).copied().unwrap_or(0)
     }
 
     /// Never false if it has one of them.
     pub(super) fn may_overlap(&self, entities: &Range<DocId>) -> bool {
         let mut words = entities.start / 64..entities.end.div_ceil(64);
-        words.any(|nth| self.0.get(nth as usize).is_some_and(|word| *word != 0))
+        words.any(|nth| self.word(nth as usize) != 0)
     }
 
     pub(super) fn len(&self) -> u64 {
@@ -44,11 +70,7 @@ impl DocSet {
     /// In order.
     pub(super) fn iter_from(&self, first: DocId) -> impl Iterator<Item = DocId> {
         let words = self.0.iter().enumerate().skip((first / 64) as usize);
-        let members = words.flat_map(|(nth, word)| {
-            let rests = std::iter::successors(Some(*word), |it| Some(it & it.wrapping_sub(1)));
-            let bits = rests.take_while(|rest| *rest != 0).map(u64::trailing_zeros);
-            bits.map(move |bit| nth as DocId * 64 + DocId::from(bit))
-        });
+        let members = words.flat_map(|(nth, &bits)| DocWord { nth, bits }.members());
         members.filter(move |entity| *entity >= first)
     }
 }

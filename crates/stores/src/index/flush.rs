@@ -20,7 +20,6 @@ use super::overflow::OverflowDelta;
 use super::page::{self, PostingList};
 use super::recent::{RecentChanges, ZoneDelta};
 use super::rows::{RowLayout, RowTable, Zone, peek_number};
-use super::spans::Span;
 use crate::{Result, read, write};
 
 /// The effort, in bytes, charged for visiting a page, dropping a change and pruning a term.
@@ -199,10 +198,7 @@ impl PostingFlush {
         let (key, new) = (RowTable::Pages.key(zone, hash), page::write(layout, &lists));
         let effort = PAGE_EFFORT + effort + new.len();
         // Until the flush ends, queries take from a page only the values that both versions have.
-        let span = Span::of(lists.iter().map(|list| &list.term[..]));
-        if !span.is_empty() {
-            read(shared).spans.note_rewritten((zone, hash), span);
-        }
+        read(shared).spans.note_rewritten(layout, zone, &lists);
         if old.as_deref() != Some(&new) {
             self.rewritten.push((key, (!lists.is_empty()).then_some(new)));
         }

@@ -9,6 +9,7 @@ use std::collections::BTreeMap;
 use meridian_model::codec::{self, DecodeError};
 use serde::{Deserialize, Serialize};
 
+use super::doc_set::DocWord;
 use super::rows::{ColumnId, RowLayout, ZoneOffset};
 use crate::Result;
 use crate::terms::OrderedTerm;
@@ -100,6 +101,15 @@ impl PackedList<'_> {
                 word &= word - 1;
             }
         }
+    }
+
+    /// Its members as the words of a bitmap of the zone. A word may come in several parts.
+    pub(super) fn words(&self) -> impl Iterator<Item = DocWord> {
+        let (dense, sparse) =
+            if self.dense { (self.members.0, &[][..]) } else { (&[][..], self.sparse()) };
+        let whole = dense.as_chunks().0.iter().enumerate();
+        let whole = whole.map(|(nth, bits)| DocWord { nth, bits: u64::from_le_bytes(*bits) });
+        whole.chain(sparse.iter().map(|offset| DocWord::only(widen(offset).into())))
     }
 
     fn sparse(&self) -> &[[u8; 3]] {

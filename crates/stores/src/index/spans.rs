@@ -1,12 +1,14 @@
-//! The least and the greatest ordered value on each page, so that a range or a sort can skip pages.
+//! The least and the greatest ordered value in each block, so that a range or a sort can skip blocks.
 //!
-//! They are kept in memory only. A page's span is learnt when the page is read or rewritten.
+//! They are kept in memory only. A block's span is learnt when its page is read or rewritten.
 
+use std::collections::BTreeMap;
 use std::sync::Mutex;
 
 use meridian_model::{Key, UnorderedMap};
 
-use super::rows::{DocId, Zone};
+use super::page::PostingList;
+use super::rows::{ColumnId, DocId, RowLayout, Zone};
 use crate::lock;
 use crate::terms::OrderedTerm;
 
@@ -47,10 +49,11 @@ impl Span {
     /// Of the ordered ones among these terms.
     pub(super) fn of<'a>(terms: impl Iterator<Item = &'a [u8]>) -> Self {
         let prefixes = terms.filter_map(OrderedTerm::parse).map(|(_, key)| KeyPrefix::of(key));
-        prefixes.fold(Self::EMPTY, |Self { least, greatest }, it| Self {
-            least: least.min(it),
-            greatest: greatest.max(it),
-        })
+        prefixes.fold(Self::EMPTY, Self::including)
+    }
+
+    fn including(self, prefix: KeyPrefix) -> Self {
+        Self { least: self.least.min(prefix), greatest: self.greatest.max(prefix) }
     }
 
     /// From `key` upwards, or else downwards.
@@ -71,23 +74,48 @@ impl Span {
 }
 
 #[derive(Default)]
-pub(super) struct PageSpans(Mutex<UnorderedMap<(Zone, u64), Span>>);
+pub(super) struct BlockSpans(Mutex<UnorderedMap<(Zone, ColumnId), ZoneSpans>>);
 
-impl PageSpans {
-    pub(super) fn get(&self, page: (Zone, u64)) -> Option<Span> {
-        lock(&self.0).get(&page).copied()
+/// By block, as far as any is known.
+type ZoneSpans = Vec<Option<Span>>;
+
+impl BlockSpans {
+    pub(super) fn of(&self, zone: Zone, column: ColumnId) -> ZoneSpans {
+        lock(&self.0).get(&(zone, column)).cloned().unwrap_or_default()
     }
 
-    /// A flush may have rewritten the page since it was read, so this replaces nothing.
-    pub(super) fn note_read(&self, page: (Zone, u64), span: Span) {
-        let mut spans = lock(&self.0);
-        if spans.get(&page).is_none() {
-            spans.insert(page, span);
+    /// A flush may have rewritten the block's page since it was read, so this replaces nothing.
+    pub(super) fn note_read(&self, layout: RowLayout, block: DocId, column: ColumnId, span: Span) {
+        let (zone, offset) = layout.split(block);
+        self.update(zone, (column, offset / layout.block_size()), |known| known.unwrap_or(span));
+    }
+
+    /// These are all the lists of one page.
+    pub(super) fn note_rewritten(&self, layout: RowLayout, zone: Zone, lists: &[PostingList]) {
+        let mut spans = BTreeMap::new();
+        for PostingList { term, column, offsets } in lists {
+            let Some((OrderedTerm::Short | OrderedTerm::Cut, key)) = OrderedTerm::parse(term)
+            else {
+                continue;
+            };
+            for block in offsets.iter().map(|offset| (*column, offset / layout.block_size())) {
+                let span = spans.entry(block).or_insert(Span::EMPTY);
+                *span = span.including(KeyPrefix::of(key));
+            }
         }
+        spans.into_iter().for_each(|(block, span)| self.update(zone, block, |_| span));
     }
 
-    pub(super) fn note_rewritten(&self, page: (Zone, u64), span: Span) {
-        lock(&self.0).insert(page, span);
+    fn update(
+        &self,
+        zone: Zone,
+        (column, nth): (ColumnId, u32),
+        new: impl FnOnce(Option<Span>) -> Span,
+    ) {
+        let (mut all, nth) = (lock(&self.0), nth as usize);
+        let spans = all.entry((zone, column)).or_default();
+        spans.resize(spans.len().max(nth + 1), None);
+        spans[nth] = Some(new(spans[nth]));
     }
 }
 

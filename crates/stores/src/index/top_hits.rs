@@ -104,6 +104,10 @@ impl ValueSink for TopHits<'_> {
         self.offer(entity, Some(value))
     }
 
+    fn is_descending(&self) -> bool {
+        self.sort.descending
+    }
+
     fn urgency(&self, page: Span) -> KeyPrefix {
         if self.sort.descending { page.greatest.reversed() } else { page.least }
     }

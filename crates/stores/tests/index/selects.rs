@@ -1,8 +1,12 @@
 //! Filters, sorts and counts, against a plain scan of the reference model.
 
-use meridian_model::query::{Filter, Hit, Query, QueryAnswer, QueryError, Search, Sort};
-use meridian_model::{Key, KeyScope, Name, Position, Value};
-use meridian_stores::{Store, Tuning};
+use std::collections::BTreeMap;
+
+use meridian_model::query::{
+    Filter, Hit, Query, QueryAnswer, QueryBudget, QueryError, Search, Sort,
+};
+use meridian_model::{Changes, Key, KeyScope, Name, Position, Value};
+use meridian_stores::{AnswerError, QueryMeter, Store, Tuning};
 use rand::RngExt;
 use rand::seq::IndexedRandom;
 
@@ -159,4 +163,33 @@ fn a_flush_that_ends_during_a_select_loses_no_hit() {
             });
         }
     }
+}
+
+#[test]
+fn the_first_sorted_hits_and_a_count_fit_a_light_budget_once_the_blocks_are_known() {
+    let store = IndexCopy::of(ordered_spec(Tuning::default())).store;
+    let thing = |number: i64| {
+        let (size, tied) = (number * 7_919 % 100_003, number % 3);
+        let cells =
+            [("plain", Value::from(tied)), ("size", size.into()), ("status", "held".into())];
+        let changes = cells.iter().map(|(name, value)| (name, Some(value.as_ref())));
+        (Key::from(format!("thing/{number}")), Changes::from_iter(changes))
+    };
+    store.import(&BTreeMap::from_iter((0..100_000).map(thing)), &0.into()).unwrap();
+    let held = Search { equals: vec![("status".into(), "held".into())], ..Search::default() };
+    let ask_lightly = |search: Search| {
+        let query = Query::Select { search: search.into(), after: None, limit: 10 };
+        // The first run learns the spans, and the second the least keys.
+        ask(&*store, Position::ZERO, &query).unwrap();
+        let unlimited = ask(&*store, Position::ZERO, &query).unwrap();
+        let light =
+            store.answer_under(&QueryMeter::new(QueryBudget::Light), Position::ZERO, &query);
+        light.map(|answer| assert_eq!(answer, unlimited))
+    };
+    for sort in [Sort::ascending("size"), Sort::descending("size"), Sort::descending("plain")] {
+        ask_lightly(Search { sort: Some(sort), count: true, ..held.clone() }).unwrap();
+    }
+    let half = Search { filters: vec![("size".into(), Filter::AtLeast(50_000.into()))], ..held };
+    let counted = ask_lightly(Search { count: true, ..half });
+    assert!(matches!(counted, Err(AnswerError::Query(QueryError::OverBudget(_)))));
 }
