@@ -1,0 +1,41 @@
+# Ranges, sorting and counts
+
+## The problem
+
+An independent review loaded 337,000 shipments and asked what a dispatcher would. "The ten most overdue held ones" fetched 26,581 rows, and a count by status fetched every key.
+The index finds a term's page by its hash, so it had no order of values, and it stops at a page's last hit, so it had no count.
+
+## Where ordered values live
+
+Only the last was built. The others were rejected on estimates.
+
+| option | outcome |
+|---|---|
+| Rows in order of value | The best for a range in the middle. But it takes a row for each distinct value, which every flush must pass over, and the engine cannot iterate backwards. |
+| A term for each digit of the value (a bit-sliced index) | No change to the write path, but a dozen postings for each time, all of which a query must check while they are recent; and no bound on a string's. |
+| Values by entity, 256 to a page, like Lucene's doc values | Chosen. A value is a term whose page follows from its entity, so the history, the overflow, the flush, imports and digests needed a few lines each. |
+
+Each block's least and greatest value are kept in memory, and a sort reads the most promising blocks first. A range that cuts through every block must read them all. That is the price.
+So are the first two sorts after a start, which learn those spans and each block's least key.
+
+A search with filters, a sort or a count narrows a bitmap of the shard, condition by condition: at most four bits for each entity, whatever the hits. A search by values and words alone keeps the
+older path, which stops early. Hits' attributes come from the key-value store at the same position, so they need no index and have their versions.
+
+## What each change gained
+
+One node, the freight data with `eta` ordered, no writes, the dev build on a busy machine. Each is the fastest of at least 15 calls over HTTP, in milliseconds.
+
+| | shipments | ten most overdue of a status | ten last due | count of a status |
+|---|---|---|---|---|
+| Spans of 16 bytes | 1 million | 81 | 73 | 3.2 |
+| Spans of 31 bytes (the second column); least keys, to skip ties (the first) | 1 million | 5.8 | 6.8 | 1.6 |
+| The same | 4 million | 13.9 | 14.3 | 7.1 |
+| Postings a word at a time (the count's gain); spans in an array, not a hash table | 4 million | 3.8 | 5.8 | 1.1 |
+
+Sixteen bytes had seemed plenty. But times as strings share their first fifteen by the ten thousand, and 3% of these tie at the least value, so no block was ever skipped.
+
+Counting a range that holds half of the values, or sorting from its middle, still takes about 80 ms for each million entities in a shard.
+
+## Hits that lack the sort's attribute
+
+They come last in both directions, as in DuckDB. Leaving them out would have been cheaper, but then adding a sort would change a count.
