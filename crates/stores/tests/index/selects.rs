@@ -150,6 +150,8 @@ fn a_flush_that_ends_during_a_select_loses_no_hit() {
         let tuning = tuned(|it| (it.recent_bytes, it.flush_effort) = (recent_bytes, 1 << 12));
         let (mut world, copy) =
             (IndexWorld::with_spec(seed, 300, ordered_spec), IndexCopy::of(ordered_spec(tuning)));
+        // Until a store has applied a batch, feeding it imports again, and it answers nothing meanwhile.
+        world.grow();
         world.feed(&*copy.store).unwrap();
         for _ in 0..40 {
             let now = world.end();
