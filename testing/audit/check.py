@@ -11,6 +11,7 @@ import checks
 import copy_checks
 import order_checks
 import planted
+import query_checks
 from adversarial_clients import CRATES
 from replay import Replay, id_of
 
@@ -23,7 +24,7 @@ def check_record(rows):
     describe(replay)
     passed = True
     added = api_checks.API_CHECKS + order_checks.ORDER_CHECKS + copy_checks.COPY_CHECKS
-    for check in checks.CHECKS + added:
+    for check in checks.CHECKS + added + query_checks.QUERY_CHECKS:
         breaches = list(check(replay))
         print(f"{check.__name__}: {len(breaches) or 'no'} breaches")
         for what, evidence in breaches[:SHOWN]:
@@ -33,7 +34,7 @@ def check_record(rows):
 
 
 def describe(replay):
-    for kind in checks.CALLS:
+    for kind in (*checks.CALLS, "scan"):
         endings = Counter(row["got"].get("outcome") or row["status"] for row in replay.of(kind))
         print(f"{kind}: {dict(endings.most_common())}")
     acks = Counter(row["sent"].get("ack", "global") for row in replay.answered("write"))
@@ -89,6 +90,9 @@ def describe_order(replay: Replay) -> None:
         "guessed positions": replay.guess_of,
         "reads at a time": lambda row: "at_time" in row["sent"],
         "conditions after writes": lambda row: "after_writes" in str(row["sent"].get("conditions")),
+        "searches of new indexes": lambda row: "needs" in row,
+        "sorted searches": lambda row: "sort" in row["sent"],
+        "reads with pending values": lambda row: "pending" in row["got"],
         "stamped ids": lambda row: "stamp" in row["sent"].get("id", {}),
     }
     for name, is_one in kinds.items():

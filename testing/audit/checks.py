@@ -10,7 +10,7 @@ from itertools import accumulate
 from authorization_clients import HOLDERS
 from clients import FINAL
 from replay import Replay, id_of, net
-from semantics import effects, first_objection, objections, own_value
+from semantics import ORDERINGS, effects, first_objection, is_number, objections, own_value
 from wire import SUFFIX_LETTERS
 
 QUERIES = ("read", "search", "history")
@@ -217,10 +217,24 @@ def words(text: str) -> set[str]:
     return set("".join(it for it in letters if not unicodedata.combining(it)).split())
 
 
+def meets(value: object, test: object) -> bool:
+    if not isinstance(test, dict):
+        return value == test
+    if "any_of" in test:
+        return value in test["any_of"]
+    return all(
+        (is_number(value) if is_number(bound) else isinstance(value, str))
+        and ORDERINGS[name](value, bound)
+        for name, bound in test.items()
+    )
+
+
 def matches(state, search):
     values = {name: field["value"] for name, field in state.items()}
-    has_words = words(search.get("text", "")) <= words(values.get("description", ""))
-    return has_words and search.get("where", {}).items() <= values.items()
+    own_words = words(values.get("description", "")) | words(values.get("remark", ""))
+    return words(search.get("text", "")) <= own_words and all(
+        meets(values.get(name), test) for name, test in search.get("where", {}).items()
+    )
 
 
 def searches_are_snapshots(r):
@@ -230,6 +244,8 @@ def searches_are_snapshots(r):
         if any({"status", "carrier", "description"} & {*it} for it in r.states[key])
     ]
     for row in r.answered("search"):
+        if r.may_lack_its_words(row):
+            continue
         found, positions = with_earlier_pages(r, row, "entities")
         visible = (key for key in indexed if key.startswith(tuple(HOLDERS[row["holder"]]["read"])))
         expected = {
@@ -385,7 +401,7 @@ def bookmarks_are_honoured(r):
             covers[row["n"]] = tuple(map(max, zip(*(covers[part] for part in row["parts"]))))
             continue
         floor, at_risk, lost = covers[row["bookmark_row"]]
-        is_excused = at_risk or row.get("bad") or row.get("is_twin")
+        is_excused = at_risk or row.get("bad") or row.get("is_twin") or "needs" in row
         if row["status"] == 400 and not (is_excused or r.guess_of(row)):
             yield "a good request was called invalid", row
         if row["status"] not in FINAL:

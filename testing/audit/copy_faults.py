@@ -15,6 +15,7 @@ from clients import HOT, PREFIX
 from command import Command
 from demo import Demo
 from faults import Operator
+from shard_faults import reshard, split_counts
 from targeted_faults import OUTAGES
 from wire import HttpClient, Record
 
@@ -162,8 +163,11 @@ def trim(old: Operator, new: Operator, position: int) -> None:
     old.record.add("retention", position=position, keeps_after=time.time() - age)
 
 
-def restore(old: Operator, new: Operator, position: int) -> None:
-    """Restores through a kill, cuts the power, and records what the new cluster then answers."""
+def restore(old: Operator, new: Operator, position: int, splits_trimmed: bool) -> None:
+    """Restores through a kill, cuts the power, and records what the new cluster then answers.
+
+    It records that again after a trim, and after a split of every shard, before the trim or after.
+    """
     backup = old.demo.folder / "backup"
     old.require("a damaged backup is refused", 26, refuses_damage(new, backup))
     command = Command(new, "restore", "--from", str(backup), "--at", str(position))
@@ -176,9 +180,14 @@ def restore(old: Operator, new: Operator, position: int) -> None:
     new.heal()
     new.expect_health()
 
-    record_answers(old, new, position, is_trimmed=False)
-    trim(old, new, position)
-    record_answers(old, new, position, is_trimmed=True)
+    for is_trimmed in (False, True):
+        if is_trimmed:
+            trim(old, new, position)
+        record_answers(old, new, position, is_trimmed)
+        if is_trimmed == splits_trimmed:
+            reshard(new, split_counts(new), faults=1)
+            new.expect_health()
+            record_answers(old, new, position, is_trimmed)
 
     marked = next(it["got"] for it in old.record.rows if it.get("got", {}).get("outcome"))
     got = ask(new, "read", {"entities": HOT, "bookmark": marked["bookmark"]})
@@ -190,12 +199,12 @@ def restore_backups(op: Operator) -> None:
     """At the last backup's position and at an earlier one, each in a new cluster of its own."""
     if backups := [row["position"] for row in op.record.rows if row["kind"] == "backup"]:
         logged = sorted(at for at, _ in op.record.entries if backups[0] <= at < backups[-1])
-        for position in (backups[-1], op.random.choice(logged)):
+        for position, splits_trimmed in ((backups[-1], True), (op.random.choice(logged), False)):
             demo = Demo(op.demo.binary, op.demo.folder / f"restored-{position}", False, 3)
             demo.flags.append("--empty")
             try:
                 demo.start()
-                restore(op, Operator(demo, op.record, position), position)
+                restore(op, Operator(demo, op.record, position), position, splits_trimmed)
             except RuntimeError as error:
                 op.note(str(error), "crash")
             finally:

@@ -4,7 +4,6 @@ A plant gives the rows that it has altered. If it finds none to alter, the audit
 `conditional_plants` are tried only if the run was set up to reach them, as by tokens or a hung disk.
 """
 
-import copy
 import itertools
 import math
 import multiprocessing
@@ -13,11 +12,12 @@ from collections.abc import Callable, Iterator
 
 import api_checks
 import checks
-import copy_checks
 import order_checks
 from adversarial_clients import CRATES
+from alterations import altered, answer, in_every_watch, request
 from conformance_clients import LEDGER
 from demo import REGIONS
+from feature_plants import copy_plants, query_plants
 from order_clients import LEAST_GAP, TALLIES
 from replay import Replay, id_of
 
@@ -26,43 +26,6 @@ FIRST_OBJECT_SECONDS = 30
 WORKERS = min(4, os.cpu_count())
 # The workers inherit these when they fork, since the record is too large to send to them.
 TRIALS = []
-
-
-def altered(rows, wanted, alter):
-    """A changed copy of the first row that is wanted."""
-    for row in rows:
-        if wanted(row):
-            row = copy.deepcopy(row)
-            alter(row)
-            return [row]
-    return []
-
-
-def answer(r, kind, wanted, alter):
-    return altered(r.answered(kind), wanted, lambda row: alter(row["got"]))
-
-
-def request(r, wanted, alter):
-    """Changes what a committed transaction asked for, as if the certifier had overlooked it."""
-    once = (row for row in r.answered("transact") if len(r.sends[id_of(row["sent"])]) == 1)
-    return altered(
-        once,
-        lambda row: row["status"] == 200 and wanted(row["sent"]),
-        lambda row: alter(row["sent"]),
-    )
-
-
-def in_every_watch(r, wanted, replace):
-    """Changes one entry for every subscriber alike, so that no two of them disagree."""
-    victim = next((r.log[position] for position in r.positions if wanted(r.log[position])), None)
-    rows = []
-    for row in r.of("watch"):
-        if victim in row["entries"]:
-            at = row["entries"].index(victim)
-            rows.append(
-                {**row, "entries": row["entries"][:at] + replace(victim) + row["entries"][at + 1 :]}
-            )
-    return rows
 
 
 def acked_as(r, ack):
@@ -614,25 +577,12 @@ def conditional_plants(r):
     if any(row["holder"] == "restricted" for row in r.of(*checks.CALLS)):
         yield from token_plants(r)
     yield from copy_plants(r)
+    yield from query_plants(r)
     if stop := next(r.faults("terminate"), None):
         times = {"start": stop["end"] - 1, "end": stop["end"] + 0.1}
         dropped = lambda row: row.update(status=None, node=stop["nodes"][0], **times)
         rows = altered(r.answered("transact"), bool, dropped)
         yield "a call dropped by a graceful stop", api_checks.stops_finish_their_calls, rows
-
-
-def copy_plants(r: Replay) -> Iterator[tuple]:
-    def empty_one(part: str) -> Callable[[dict], None]:
-        return lambda row: next(filter(None, row[part].values())).clear()
-
-    for kind, name, check, alter in (
-        ("backup", "an ack", copy_checks.copies_have_every_ack, lambda it: it.update(position=0)),
-        ("export", "a row", copy_checks.exports_are_snapshots, empty_one("rows")),
-        ("restore", "an entity", copy_checks.restores_are_exact, empty_one("present")),
-        ("restore", "a history", copy_checks.restored_histories_are_whole, empty_one("histories")),
-    ):
-        if latest := sorted(r.of(kind), key=lambda it: -it["position"]):
-            yield f"{name} missing from the last {kind}", check, altered(latest, bool, alter)
 
 
 def stall(r):

@@ -59,6 +59,7 @@ class Replay:
         for row in self.of("write", "transact"):
             if "id" in row["sent"] and not row.get("reuses"):
                 self.sends[id_of(row["sent"])].append(row)
+        self.index_notes = list(self.of("index"))
         self.full_quotas = list(self.of("full quota"))
         self.larger_quotas = list(self.of("larger quota"))
         self.destructions = [
@@ -119,6 +120,20 @@ class Replay:
         """The position that this request made up, if it did. Only its first send says so."""
         sends = self.sends.get(id_of(row["sent"]), [row])
         return next((it["guess"] for it in sends if "guess" in it), None)
+
+    def index_state(self, row: dict) -> str:
+        """Whether the index that a search needs was `serving` or `absent` throughout, or `changing`."""
+        notes = (it for it in self.index_notes if row["needs"] in it["names"])
+        earlier = [it for it in notes if it["end"] < row["end"]]
+        if not earlier:
+            return "absent"
+        return earlier[-1]["state"] if earlier[-1]["end"] < row["start"] else "changing"
+
+    def may_lack_its_words(self, row: dict) -> bool:
+        """Whether a search by word found nothing, at a time when its attribute may not have been text."""
+        is_first = "needs" in row and "text" in row["sent"] and "after_page" not in row
+        is_empty = not any(map(row["got"].get, ("entities", "next_page", "count")))
+        return is_first and is_empty and self.index_state(row) != "serving"
 
     def position_of(self, row):
         """Where an answer stands in the log, if anywhere. Only the log can say for a regional ack."""

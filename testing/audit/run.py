@@ -16,12 +16,12 @@ from faults import OVERLAPPING_FAULTS, Operator
 from grey_faults import GREY_FAULTS, SECURED, the_authority_is_replaced
 from link_faults import LINK_FAULTS, REGIONAL_SHARES
 from liveness import LivenessProbe
+from shard_faults import SHARD_FAULTS
 from targeted_faults import TARGETED_FAULTS
 from wire import Record
 
-PLAIN = (
-    OVERLAPPING_FAULTS + TARGETED_FAULTS + GREY_FAULTS + LINK_FAULTS + CHANGE_FAULTS + COPY_FAULTS
-)
+PLAIN = OVERLAPPING_FAULTS + TARGETED_FAULTS + GREY_FAULTS + LINK_FAULTS
+PLAIN += CHANGE_FAULTS + COPY_FAULTS + SHARD_FAULTS
 NAMES = {scenario.__name__: scenario for scenario in PLAIN + SECURED}
 
 
