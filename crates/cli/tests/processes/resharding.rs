@@ -79,6 +79,21 @@ async fn a_bare_start_gains_an_index_keeps_it_and_drops_it() {
     succeed(dir, "verify");
 }
 
+#[tokio::test]
+async fn a_listing_goes_on_after_its_index_is_dropped() {
+    let root = tempfile::tempdir().unwrap();
+    let start = "start --listen 127.0.0.1:0 --indexed colour";
+    let (_node, said) = RunningCommand::until_ready(root.path(), start);
+    let gateway = HttpGateway::of(&said);
+    let write = |n| json!({"entity": format!("crate/{n}"), "set": {"colour": "red"}});
+    gateway.ok("writes", json!({"writes": Vec::from_iter((0..3).map(write))})).await;
+    let search = json!({"where": {"colour": "red"}, "limit": 1, "latest": true});
+    let first_page = gateway.ok("search", search.clone()).await;
+    complete(root.path(), "index drop colour").await;
+    assert_eq!(gateway.call("search", &search).await.0, 400);
+    assert_eq!(all_pages(&gateway, search, first_page).await.len(), 3);
+}
+
 /// Its log does not have the restored history, so every new shard must replay the archive.
 #[tokio::test]
 async fn a_restored_history_outlives_the_shards_that_it_was_restored_into() {
