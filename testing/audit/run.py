@@ -8,6 +8,7 @@ import sys
 import tempfile
 from pathlib import Path
 
+from absence_faults import ABSENCE_FAULTS
 from change_faults import CHANGE_FAULTS
 from check import check_record
 from copy_faults import COPY_FAULTS, HAS_DUCKDB, restore_backups
@@ -21,7 +22,7 @@ from targeted_faults import TARGETED_FAULTS
 from wire import Record
 
 PLAIN = OVERLAPPING_FAULTS + TARGETED_FAULTS + GREY_FAULTS + LINK_FAULTS
-PLAIN += CHANGE_FAULTS + COPY_FAULTS + SHARD_FAULTS
+PLAIN += CHANGE_FAULTS + COPY_FAULTS + SHARD_FAULTS + ABSENCE_FAULTS
 NAMES = {scenario.__name__: scenario for scenario in PLAIN + SECURED}
 
 
