@@ -1,4 +1,4 @@
-"""Records calls through both clients, gRPC and SQL while nodes, PostgreSQL and S3 fail.
+"""Records calls through each client, gRPC and SQL while shards split and servers fail.
 
 Then it checks the record against the log, and plants breaches in it that must be caught. Rules have
 the numbers of testing/audit/promise-list.md. The seed picks the faults, but not their timing.
@@ -25,13 +25,15 @@ from threading import Thread
 from meridian import update
 
 import harness
-from harness import PATIENCE, Cluster, eventually, repeating, settled
+from harness import PATIENCE, Cluster, Process, eventually, repeating, settled
 from recorded_callers import PREFIX, CommandLine, Grpc, GrpcSession, Python
+from recorded_chains import BATON, broken_links, runners
 from servers import S3, Postgres
 from test_postgres import Tables
 
 REGIONS = "east", "central", "west"
 KEYS, END = [f"{PREFIX}{n}" for n in range(60)], f"{PREFIX}end"
+RESHARD = ["reshard", "--index=4", "--archive=4", "--stream=4"]
 SERIALS = itertools.count()
 
 
@@ -134,24 +136,34 @@ def record(folder, seed, seconds):
             tasks += [partial(step, kind(demo, region), f"{name}-{n}", calls) for n in range(2)]
             if kind is not GrpcSession:
                 watches[name] = follow(kind(demo, region), start)
-        with repeating(*tasks):
+        links, reshard = [], [harness.BINARY, *RESHARD, "--cluster", demo.file]
+        with repeating(*tasks, *runners(demo, stack, links)):
             servers = {"PostgreSQL": postgres, "S3": s3}
-            faults = play_faults(demo, servers, random.Random(seed), seconds)
+            faults = play_faults(demo, servers, draw := random.Random(seed), seconds)
+            with Process(reshard, folder / "reshard.log") as command:
+                eventually("new shards are building", lambda: command.logged("building"))
+                faults += play_faults(demo, servers, draw, seconds / 4)
+            demo.run(*RESHARD)
         for other in map(demo.client, REGIONS):  # Each comes after its region's regional acks.
             settled(other, partial(other.write, update("elsewhere").set(n=1)))
         tables.at(settled(client, lambda: client.write(update(END).set(n=0))))
         watches = {name: watch.result(PATIENCE) for name, watch in watches.items()}
         log = follow(Python(demo, "east"), start).result(PATIENCE)
         is_sound = demo.run("verify")["agree"] and not demo.logged("starts it again")
-        print(f"{faults} faults, {len(calls)} calls, {len(s3.list('archive'))} objects on S3")
-        return json.dumps({"calls": calls, "log": log, "watches": watches, "is_sound": is_sound})
+        print(
+            f"{faults} faults, {len(calls + links)} calls, {len(s3.list('archive'))} objects on S3"
+        )
+        parts = {"calls": calls, "links": links, "log": log, "watches": watches}
+        return json.dumps(parts | {"is_sound": is_sound})
 
 
 def breaches(record):
     """Yields each broken rule, with its evidence."""
     placed, history = defaultdict(list), defaultdict(list)
+    yield from broken_links(record["links"], record["log"])
     for position, writes in record["log"]:
-        placed[next(iter(writes.values()))["by"]].append((position, writes))
+        if BATON not in writes:
+            placed[next(iter(writes.values()))["by"]].append((position, writes))
         for key, values in writes.items():
             history[key].append([position, values])
 
@@ -225,14 +237,24 @@ def missed_plants(record):
         wanted = (fields | {"kind": kind}).items()
         return next(it for it in reversed(spoilt["calls"]) if wanted <= it.items())
 
+    def link():
+        return next(it for it in reversed(spoilt["links"]) if it["tag"] and it.get("saw"))
+
+    def entry():
+        return next(it for it in reversed(spoilt["log"]) if BATON not in it[1])
+
     commit = partial(last, "transact", outcome="committed")
     plants = {
-        "1 an ack is not at its position": lambda: spoilt["log"].pop(),
+        "1 an ack is not at its position": lambda: spoilt["log"].remove(entry()),
+        "3 a result rests on a value that never committed": lambda: link().update(saw="never"),
+        "6 a link does not follow what it saw": lambda: link().update(saw=None),
+        "6 a function missed an earlier ack": lambda: link().update(tag=None, saw=None),
+        "D15 a link had an effect": lambda: link().update(outcome="refused"),
         "3 wrong read": lambda: last("read").update(position=1),
         "4 before its bookmark": lambda: last("history").update(position=1),
         "6 stale commit": lambda: commit().update(read=1),
         "7 needless rejection": lambda: commit().update(outcome="rejected", tag=""),
-        "8 ran twice": lambda: spoilt["log"].append(spoilt["log"][-1]),
+        "8 ran twice": lambda: spoilt["log"].append(entry()),
         "9 never settled": lambda: commit().update(outcome="unknown"),
         "11 before an earlier global ack": lambda: last("read", latest=True).update(position=1),
         "15 invented entry": lambda: spoilt["calls"].remove(commit()),
@@ -259,7 +281,7 @@ def main():
     harness.BINARY = args.binary.absolute()
     text = record(folder, args.seed, args.seconds)
     (folder / "record.json").write_text(text)
-    calls = json.loads(text)["calls"]
+    calls = json.loads(text)["calls"] + json.loads(text)["links"]
     kinds = Counter((it["caller"].split("-")[0], it["kind"], it.get("outcome", "")) for it in calls)
     for kind, count in sorted(kinds.items()):
         print(count, *kind)

@@ -7,10 +7,13 @@ import itertools
 import random
 import time
 from bisect import bisect_left
-from collections.abc import Iterator
+from collections.abc import Callable, Iterator
+from contextlib import ExitStack
+from functools import partial
 
+import harness
 from recorded_callers import PREFIX, timeout_ms
-from test_scenarios import Driver, Failed
+from test_scenarios import LANGUAGES, Driver, Failed, Scene, driver_command
 
 BATON = f"{PREFIX}baton"
 SERIALS = itertools.count()
@@ -19,7 +22,7 @@ SERIALS = itertools.count()
 def pass_the_baton(driver: Driver, name: str, links: list[dict]) -> None:
     tag = f"{name}-{next(SERIALS)}" if random.random() < 0.85 else None
     steps = [["get", BATON, "by"]] + [["set", BATON, "by", tag]] * bool(tag)
-    link = {"caller": name, "tag": tag, "sent": time.time()}
+    link = {"kind": "link", "caller": name, "tag": tag, "sent": time.time()}
     try:
         done = driver.transact(
             *steps, timeout=timeout_ms() / 1_000, pipelined=random.random() < 0.9
@@ -29,6 +32,16 @@ def pass_the_baton(driver: Driver, name: str, links: list[dict]) -> None:
         link["outcome"] = str(failure)
     links.append(link | {"got": time.time()})
     time.sleep(0.02)
+
+
+def runners(demo: harness.Cluster, stack: ExitStack, links: list[dict]) -> Iterator[Callable]:
+    """A task for each language in each region."""
+    regions = {it["region"]: ",".join(demo.gateways(it["region"])) for it in demo.nodes.values()}
+    for language in LANGUAGES:
+        scene = Scene(driver_command(language, demo.dir.parent, harness.BINARY), demo, stack)
+        for region, own in regions.items():
+            driver = scene.client(own, *(it for it in regions.values() if it != own))
+            yield partial(pass_the_baton, driver, f"{language}-{region}", links)
 
 
 def broken_links(links: list[dict], log: list) -> Iterator[tuple[str, object]]:

@@ -20,6 +20,7 @@ from harness import BINARY, PATIENCE, Cluster, Port, settled
 from tools import go
 
 DRIVERS = Path(__file__).parent / "drivers"
+LANGUAGES = ["go", "python", "rust"]
 BRIEFLY = 1.5
 """The timeout of a call that cannot succeed."""
 
@@ -81,17 +82,21 @@ class Scene:
         return {change.position: change.set["n"] for page in pages for change in page.items}
 
 
-@pytest.fixture(scope="module", params=["go", "python", "rust"])
-def command(request: pytest.FixtureRequest, tmp_path_factory: pytest.TempPathFactory) -> list:
-    if request.param == "python":
+def driver_command(language: str, folder: Path, binary: Path = BINARY) -> list:
+    if language == "python":
         return [sys.executable, DRIVERS / "python.py"]
-    if request.param == "rust":
-        return [BINARY.parent / "examples/scenario_driver"]
-    program = tmp_path_factory.mktemp("go") / "driver"
+    if language == "rust":
+        return [binary.parent / "examples/scenario_driver"]
+    program = folder / "driver"
     subprocess.run(
         [go(), "build", "-C", DRIVERS / "go", "-buildvcs=false", "-o", program], check=True
     )
     return [program]
+
+
+@pytest.fixture(scope="module", params=LANGUAGES)
+def command(request: pytest.FixtureRequest, tmp_path_factory: pytest.TempPathFactory) -> list:
+    return driver_command(request.param, tmp_path_factory.mktemp("driver"))
 
 
 @pytest.fixture
