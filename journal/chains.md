@@ -22,6 +22,27 @@ A read has no effect, so it can be delayed, refused or repeated freely. It takes
 Regions still share the field through the log alone: one caller in each is rejected to take a place, and its turn carries the chain. Those rejections are most of the attempts above one for each commit.
 We had hoped to replace part of the turns' code, and could not: callers who do not consent need all of it.
 
+## On real processes
+
+`meridian bench testing/workloads/hot.toml --scale 0.05 --data-scale 0.005 --duration 30`, with and without `--pipelined`, and then `hot-broken-chains.toml` for 50 s.
+Three rounds, of a release build of 09c84bf8 on one quiet 32-core machine. No run had a breach. Triples are east / central / west.
+
+| | within 1 s | attempts | the busiest, a second | the least region's share | cold p99, ms | cores |
+|---|---|---|---|---|---|---|
+| turns alone | 79.4% | 1.27 | 16 | 32.5% | 56 / 56 / 97 | 9.80 |
+| | 79.5% | 1.27 | 16 | 32.5% | 53 / 54 / 94 | 9.21 |
+| | 79.5% | 1.27 | 16 | 32.5% | 54 / 54 / 95 | 9.15 |
+| **chains** | 99.8% | 1.18 | 181 | 32.8% | 54 / 54 / 94 | 9.50 |
+| | 99.9% | 1.18 | 182 | 32.8% | 54 / 54 / 94 | 9.57 |
+| | 99.9% | 1.18 | 183 | 32.9% | 54 / 54 / 94 | 9.60 |
+| three leaders are killed, and one in fifty vanishes with its pending value | 99.7% | 1.17 | 176 | 32.9% | 56 / 58 / 101 | 10.32 |
+| | 99.8% | 1.17 | 177 | 32.9% | 56 / 56 / 97 | 10.00 |
+| | 99.7% | 1.17 | 176 | 32.9% | 63 / 64 / 110 | 10.63 |
+
+The runs with faults include the faults' seconds, and have 18 nodes and not 9, so their last two columns have nothing to be compared with.
+A transaction that only confirms that its slot is taken is not counted as an attempt. About 7% of callers find that, so counting them would add at most 0.07.
+Chains have not been run on separate machines.
+
 ## In the simulator
 
 The real roles, offered `hot.toml`'s 1,870 transactions a second for 9 s, with one seed. That includes the first second, before anything is known to be hot.
