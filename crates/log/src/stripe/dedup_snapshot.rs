@@ -56,8 +56,7 @@ impl DedupSnapshotBuilder {
             self.state.apply(
                 (&batch, &UnpackedBatch::of(&batch)),
                 IDS_KEPT_FOR,
-                |dedup, time, write, location| {
-                    let key = &write.idempotency_key();
+                |dedup, time, key, location| {
                     if matches!(dedup.lookup(key), DedupResult::New | DedupResult::TooOld) {
                         dedup.insert(time, key, location);
                     }
