@@ -237,20 +237,20 @@ def matches(state, search):
     )
 
 
+def hits(r: Replay, row: dict) -> dict[str, dict]:
+    """What a search should find in all its pages, in key order."""
+    prefixes = tuple(HOLDERS[row["holder"]]["read"])
+    visible = (key for key in r.searchable if key.startswith(prefixes))
+    states = ((key, r.state(key, row["got"]["position"])) for key in visible)
+    return {key: state for key, state in states if matches(state, row["sent"])}
+
+
 def searches_are_snapshots(r):
-    indexed = [
-        key
-        for key in r.changed
-        if any({"status", "carrier", "description"} & {*it} for it in r.states[key])
-    ]
     for row in r.answered("search"):
         if r.may_lack_its_words(row):
             continue
         found, positions = with_earlier_pages(r, row, "entities")
-        visible = (key for key in indexed if key.startswith(tuple(HOLDERS[row["holder"]]["read"])))
-        expected = {
-            key for key in visible if matches(r.state(key, row["got"]["position"]), row["sent"])
-        }
+        expected = set(hits(r, row))
         missing = set() if row["got"]["next_page"] else expected - set(found)
         if len(positions) > 1 or len(found) > len(set(found)) or missing or set(found) - expected:
             yield f"pages at {positions} lack {missing} and add {set(found) - expected}", row

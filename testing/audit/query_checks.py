@@ -1,9 +1,7 @@
 """New indexes, sorts, counts, scans and pending values. Each check yields as those of checks.py do."""
 
 from api_checks import exact_json
-from authorization_clients import HOLDERS
-from checks import matches, with_earlier_pages
-from clients import SHIPMENTS
+from checks import hits, with_earlier_pages
 from order_checks import Breaches
 from replay import Replay
 from shard_clients import PARCELS
@@ -25,13 +23,6 @@ def indexes_serve_when_ready(r: Replay) -> Breaches:
         elif row["status"] == 200 and r.index_state(row) == "absent":
             if "text" not in row["sent"] or row["got"]["entities"]:
                 yield "it was answered with no index", row
-
-
-def hits(r: Replay, row: dict) -> dict[str, dict]:
-    prefixes = tuple(HOLDERS[row["holder"]]["read"])
-    keys = sorted(key for key in PARCELS + SHIPMENTS if key.startswith(prefixes))
-    states = {key: r.state(key, row["got"]["position"]) for key in keys}
-    return {key: state for key, state in states.items() if matches(state, row["sent"])}
 
 
 def hits_are_sorted(r: Replay) -> Breaches:

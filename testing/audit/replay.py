@@ -43,6 +43,8 @@ class Replay:
         self.logged = {id_of(self.log[position]): position for position in reversed(self.positions)}
         self._index()
         self._apply()
+        has_index = lambda state: {"status", "carrier", "description"} & state.keys()
+        self.searchable = sorted(key for key, it in self.states.items() if any(map(has_index, it)))
 
     def altered(self, rows):
         """The replay of a record with these rows in place of its own."""
