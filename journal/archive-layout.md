@@ -94,6 +94,8 @@ is reference counting, since the library takes each string as a counted slice; m
 same levels for each column. The new reader gives the same digest for the old objects and the new, and DuckDB 2.0 and
 pyarrow 27 read the same 1.2 million rows from both. That was checked by hand: no test runs either tool.
 
+The columns of byte arrays have [since been taken back](cheaper-writes.md#the-archives-pages).
+
 ## What is deleted, and when
 
 Nothing supersedes an object, so a reader of `objects/*.parquet` sees each change once. An object
