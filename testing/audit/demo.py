@@ -3,6 +3,7 @@
 import contextlib
 import hashlib
 import json
+import shutil
 import subprocess
 import time
 from pathlib import Path
@@ -17,13 +18,22 @@ START_TIMEOUT = 180
 
 
 class Demo(Cluster):
-    def __init__(self, binary, folder, is_secure, size):
+    def __init__(self, binary, folder, is_secure, size, next_binary=None):
         super().__init__(binary, Path(folder) / "cluster.toml")
         self.folder, self.process, self.revived = Path(folder), None, {}
         names = [f"{region}-{number + 1}" for region in REGIONS for number in range(size)]
         self.shim = Shim(self.folder / "shim", names)
         self.flags = ["--nodes", str(size)] + ["--secure"] * is_secure
         self.configuration = 0
+        if next_binary:
+            self.builds = self.binary, str(Path(next_binary).resolve())
+            self.binary = str(self.folder.resolve() / "meridian")
+            self.install(self.builds[0])
+
+    def install(self, binary: str) -> None:
+        """From now on, commands and nodes that start are of this build."""
+        self.folder.mkdir(parents=True, exist_ok=True)
+        Path(shutil.copy(binary, f"{self.binary}.new")).replace(self.binary)
 
     def start(self):
         """Starts the demo, or resumes it from what its folder holds."""

@@ -19,11 +19,12 @@ from link_faults import LINK_FAULTS, REGIONAL_SHARES
 from liveness import LivenessProbe
 from shard_faults import SHARD_FAULTS
 from targeted_faults import TARGETED_FAULTS
+from upgrade_faults import UPGRADE
 from wire import Record
 
 PLAIN = OVERLAPPING_FAULTS + TARGETED_FAULTS + GREY_FAULTS + LINK_FAULTS
 PLAIN += CHANGE_FAULTS + COPY_FAULTS + SHARD_FAULTS + ABSENCE_FAULTS
-NAMES = {scenario.__name__: scenario for scenario in PLAIN + SECURED}
+NAMES = {scenario.__name__: scenario for scenario in [*PLAIN, *SECURED, UPGRADE]}
 
 
 def run_scenarios(op, scenarios, liveness):
@@ -60,7 +61,7 @@ def audit(op, scenarios):
 def chosen_scenarios(args):
     if args.scenario:
         return [NAMES[name] for name in args.scenario]
-    scenarios = PLAIN + SECURED * args.secure
+    scenarios = PLAIN + SECURED * args.secure + [UPGRADE] * bool(args.next)
     part, parts = map(int, args.part.split("/"))
     return random.Random(args.seed).sample(scenarios, len(scenarios))[part::parts]
 
@@ -68,6 +69,7 @@ def chosen_scenarios(args):
 def main():
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("binary", help="the `meridian` to audit")
+    parser.add_argument("--next", metavar="BINARY", help="one with newer formats, to upgrade to")
     parser.add_argument("--seed", type=int, default=1, help="picks the faults and the requests")
     parser.add_argument("--secure", action="store_true", help="with TLS and tokens")
     parser.add_argument(
@@ -85,12 +87,14 @@ def main():
         "--keep", type=Path, metavar="FOLDER", help="work here, and keep the record"
     )
     args = parser.parse_args()
+    if UPGRADE in chosen_scenarios(args) and not args.next:
+        parser.error("an upgrade needs --next")
 
     folder = args.keep or Path(tempfile.mkdtemp(prefix="meridian-audit-"))
     print(f"The cluster and the record are in {folder}")
     if not HAS_DUCKDB:
         print("Exports are not checked: this Python lacks duckdb")
-    demo, record = Demo(args.binary, folder, args.secure, args.nodes), Record()
+    demo, record = Demo(args.binary, folder, args.secure, args.nodes, args.next), Record()
     try:
         demo.start()
         audit(Operator(demo, record, args.seed), chosen_scenarios(args))

@@ -6,8 +6,12 @@ use crate::shell::{installs, skip, succeeds, target};
 use crate::tests;
 
 /// These wait for conditions, with long timeouts. The `progress` check is the one that times stalls.
-const SCENARIOS: &[&str] =
-    &["cuts_during_a_merge", "everything_dies_twice", "a_bad_disk_and_a_blackout"];
+const SCENARIOS: &[&str] = &[
+    "cuts_during_a_merge",
+    "everything_dies_twice",
+    "a_bad_disk_and_a_blackout",
+    "every_node_is_upgraded_rolled_back_and_upgraded",
+];
 const HAS_TOOLS: &str = "python3 -c 'import ctypes, ssl, tomllib' && command -v cc";
 /// The package `iter` came with Go 1.23.
 const HAS_PORCUPINE: &str = "cd testing/audit/porcupine && go list iter && go mod download";
@@ -22,11 +26,14 @@ pub(crate) fn passes() -> bool {
     let mut audit = Command::new("python3");
     audit.args(["-B", "testing/audit/run.py", "--secure", "--keep"]).arg(&folder);
     audit.args(SCENARIOS.iter().flat_map(|name| ["--scenario", name]));
+    let next_release = temporary.path().join("meridian-next");
+    audit.arg("--next").arg(&next_release);
     let mut porcupine = Command::new("go");
     porcupine.args(["run", "-C", "testing/audit/porcupine", "."]).arg(folder.join("pairs.jsonl"));
 
     let passed = installs(HAS_TOOLS, "python3 gcc")
         && tests::are_built()
+        && tests::builds_next_release(&next_release)
         && succeeds(audit.arg(target().join("debug/meridian")))
         && (!has_porcupine() || succeeds(&mut porcupine));
     if !passed {

@@ -1,14 +1,14 @@
 //! The workspace's test programs. Cargo would run them one after another, and most keep only a few
 //! cores busy. So those that do not mind a busy machine are run side by side.
 
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 use std::process::{Command, Stdio};
 use std::sync::{LazyLock, Mutex};
 use std::thread;
 
 use serde_json::Value;
 
-use crate::shell::{cargo, cores, in_background, installs, root, succeeds};
+use crate::shell::{cargo, cores, in_background, installs, root, succeeds, target};
 
 /// The crates whose tests wait for no socket and no timer, the slowest first.
 const PURE: &[&str] = &[
@@ -102,6 +102,16 @@ fn build() -> Option<Vec<Program>> {
 
 pub(crate) fn are_built() -> bool {
     PROGRAMS.is_some()
+}
+
+/// Builds `meridian` with newer formats, for upgrading to. It takes the usual binary's place for a
+/// while, so no other check may be running.
+pub(crate) fn builds_next_release(to: &Path) -> bool {
+    // With any test among the targets, dependencies have the features that they were built with.
+    let build = || cargo("build --workspace --locked --bin meridian --test calls");
+    succeeds(build().args(["--features", "meridian-cli/next-release"]))
+        && succeeds(Command::new("cp").arg(target().join("debug/meridian")).arg(to))
+        && succeeds(&mut build())
 }
 
 pub(crate) fn pure() -> bool {
