@@ -330,10 +330,24 @@ def a_region_loses_power_while_another_is_away(op):
 
 
 def a_machine_restarts_while_its_neighbour_is_down(op: Operator) -> None:
+    """The survivors have suspended the dead one, so each can restart in turn."""
+    region = op.regions()[0]
+    down, *survivors = op.random.sample(
+        op.demo.hosts(op.random.choice(["hub", "stripe"]), region), 3
+    )
+    op.fault("kill", down)
+    op.hold(*REGIONS)
+    for node in survivors:
+        op.revive(*op.fault("kill", node))
+        op.expect_progress(*REGIONS)
+        op.expect(f"{node} is ready", 22, lambda: op.demo.is_ready(node), HEALTH_TIMEOUT)
+
+
+def a_machine_restarts_while_its_neighbour_is_frozen(op: Operator) -> None:
     """The restarted disk may be an old copy, so its groups wait until they are told that it is not."""
     a, b, c = op.regions()
     down, restarted = op.random.sample(op.demo.hosts(op.random.choice(["hub", "stripe"]), a), 2)
-    op.fault("kill", down)
+    op.fault("pause", down)
     op.wait(1, 2)
     op.revive(*op.fault("kill", restarted))
     advice = f"meridian vouch {a}"
@@ -424,6 +438,7 @@ OVERLAPPING_FAULTS = [
     a_cut_off_region_loses_power_and_a_disk,
     a_region_loses_power_while_another_is_away,
     a_machine_restarts_while_its_neighbour_is_down,
+    a_machine_restarts_while_its_neighbour_is_frozen,
     bad_disks_in_turn,
     a_bad_disk_and_a_blackout,
     crashes_during_a_refill,

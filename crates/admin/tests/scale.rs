@@ -98,6 +98,8 @@ fn status(cluster: &Cluster, index: usize, count: u64) -> NodeStatus {
         Watermark { fold: FoldNumber(count), position: Position(count), ..Watermark::default() };
     let (health, disk_pressure, waiting) = (RegionHealth::Open, DiskPressure::Normal, 0);
     let group = GroupStatus {
+        suspended: None,
+        sponsored: None,
         boot: BootId(1),
         epoch: Epoch::default(),
         replica_state: ReplicaState::Registered,

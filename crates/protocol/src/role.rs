@@ -4,7 +4,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use meridian_model::cluster::Amendment;
-use meridian_model::{Cluster, Date, Epoch, FoldNumber, Instant, LogId, Origin, Peer};
+use meridian_model::{Cluster, Date, Epoch, FoldNumber, Instant, Lane, LogId, Origin, Peer};
 use serde::{Deserialize, Serialize};
 
 use crate::Message;
@@ -103,6 +103,8 @@ pub enum AdminCommand {
     Probe,
     /// No disk of this region has been put back to an earlier state. Only this boot believes it.
     Vouch(BootId),
+    /// The replica in this lane of its group has been stopped, to be moved.
+    HasStopped(Lane),
 }
 
 #[derive(Debug)]

@@ -25,6 +25,10 @@ pub struct GroupStatus {
     pub boot: BootId,
     pub epoch: Epoch,
     pub replica_state: ReplicaState,
+    /// A member that was presumed dead, and that it counts as unregistered.
+    pub suspended: Option<Peer>,
+    /// A member that counts in full beside this one, even after a restart.
+    pub sponsored: Option<Peer>,
     /// It has obeyed [`crate::AdminCommand::Abandon`] for this epoch.
     pub abandoned: bool,
     /// It lacks records of its group that another region has copied, or that a block names, and

@@ -23,6 +23,8 @@ fn status(peer: Peer, epoch: Epoch, leader: Peer) -> Option<(Peer, Status)> {
         if peer.region() == WEST { ReplicaState::Empty } else { ReplicaState::Registered };
     let (base, committed, last) = (Index::ZERO, Index::ZERO, Index::ZERO);
     let group = |leader| GroupStatus {
+        suspended: None,
+        sponsored: None,
         boot: BootId(1),
         epoch,
         replica_state,

@@ -5,18 +5,18 @@ use std::collections::BTreeSet;
 
 use meridian_model::{Cluster, Peer, Region};
 use meridian_protocol::RegionHealth;
-use meridian_protocol::ReplicaState::{self, Empty, Unregistered, Vouched};
+use meridian_protocol::ReplicaState::{Empty, Registered, Unregistered, Vouched};
 use meridian_protocol::rebuild::StatusSnapshot;
-use meridian_protocol::status::Status;
+use meridian_protocol::status::{GroupStatus, Status};
 
 use crate::VoterSet;
 
 /// The restarted replicas without which their group has no quorum, and that count in full only once
 /// its missing member is back, or an operator has said that their disks are intact.
 pub fn awaiting_word(cluster: &Cluster, statuses: &StatusSnapshot<'_>) -> BTreeSet<Peer> {
-    let in_region = |peer| Some(statuses.get(&peer)?.groups().next()?.replica_state);
+    let in_region = |peer| statuses.get(&peer)?.groups().next();
     let in_merger = |peer| match statuses.get(&peer)? {
-        Status::Hub(hub) if hub.health != RegionHealth::CutOff => Some(hub.merger.replica_state),
+        Status::Hub(hub) if hub.health != RegionHealth::CutOff => Some(&hub.merger),
         _ => None,
     };
     let hubs = cluster.peers().filter(|peer| matches!(peer, Peer::Hub { .. }));
@@ -43,20 +43,26 @@ pub fn addressees_of_word(
     replicas.copied().filter(is_in_majority).collect()
 }
 
-fn needed(
+fn needed<'a>(
     members: impl Iterator<Item = Peer>,
-    state: impl Fn(Peer) -> Option<ReplicaState>,
+    status: impl Fn(Peer) -> Option<&'a GroupStatus>,
 ) -> Vec<Peer> {
     let members = Vec::from_iter(members);
+    let answers = || members.iter().filter_map(|peer| status(*peer));
+    let state = |peer| match status(peer).map_or(Empty, |it| it.replica_state) {
+        Unregistered if answers().any(|it| it.sponsored == Some(peer)) => Vouched,
+        Registered | Vouched if answers().any(|it| it.suspended == Some(peer)) => Unregistered,
+        state => state,
+    };
     let voters = VoterSet::of(members.iter().copied().enumerate());
     let has_quorum_without_word_for = |region: Option<Region>| {
-        voters.is_quorum(|at| match state(members[at]).unwrap_or(Empty) {
+        voters.is_quorum(|at| match state(members[at]) {
             Unregistered if Some(members[at].region()) != region => Vouched,
             state => state,
         })
     };
     let is_needed = |peer: &Peer| {
-        state(*peer) == Some(Unregistered) && !has_quorum_without_word_for(Some(peer.region()))
+        state(*peer) == Unregistered && !has_quorum_without_word_for(Some(peer.region()))
     };
     let can_go_on = has_quorum_without_word_for(None);
     members.iter().copied().filter(|peer| can_go_on && is_needed(peer)).collect()

@@ -203,6 +203,11 @@ impl Agent {
                 stripe => stripe.into(),
             };
             for own in cluster.hosted_by(self.me) {
+                if let Some(lane) = it.role.lane().filter(|_| it.stage == Stage::Draining)
+                    && own.in_lane(lane) == it.role
+                {
+                    effects.push(AgentEffect::Command(own, AdminCommand::HasStopped(lane)));
+                }
                 let command = match it.stage {
                     Stage::HandingOver if own == it.role => AdminCommand::StepDown,
                     Stage::Draining if RoleName::from(own) == prober => AdminCommand::Probe,

@@ -168,6 +168,11 @@ impl RaftGroup {
         }
         (member.replica_state, member.fitness) = (replica_state, raft.fitness);
         (member.heard_at, member.awaits_registration) = (now, claim.is_some());
+        member.sponsors_me = raft.to_sponsored && replica_state == ReplicaState::Registered;
+        // A late message from a lost branch of the log was sent to another boot.
+        if raft.to_boot == Some(self.config.boot) {
+            member.reinstated_through = member.reinstated_through.max(raft.incarnation);
+        }
         let known = member.boot.replace(raft.boot);
         if is_rival {
             (member.grants, member.log_end) = (Vec::new(), LogEnd::default());
@@ -199,9 +204,13 @@ impl RaftGroup {
         let MemberState { grants, replica_state, .. } = &mut self.members[voter];
         grants.retain(|(earlier, _)| earlier.msg_type != grant.msg_type);
         grants.push((grant, *replica_state));
-        let weight = |at: usize| match self.members[at].grant(wanted) {
+        let state = |at: usize| match self.members[at].grant(wanted) {
             _ if at == self.me => self.replica_state(),
             grant => grant.map_or(ReplicaState::Empty, |(_, replica_state)| *replica_state),
+        };
+        let weight = |at: usize| match self.members[voter].sponsors_me {
+            true => self.counted_beside_sponsor(at, state(at)),
+            false => self.counted_as(at, state(at)),
         };
         if self.voter_set.is_quorum(weight) && !self.defer_to_fitter_voter(now, wanted) {
             self.win(now, wanted.0);

@@ -34,6 +34,16 @@ impl RaftGroup {
         }
     }
 
+    /// An empty replica that holds its registration has all of its group's log, and has fenced off any
+    /// other disk of its member. If it restarted empty, a power cut would leave the group no third.
+    /// So it restarts as a known copy does: unregistered, until its role has backfilled the rest.
+    pub(super) fn keep_registration_through_restarts(&mut self) {
+        let store = self.node.mut_store();
+        if !store.state.joined {
+            (store.state.joined, store.state.disk) = (true, !store.disk);
+        }
+    }
+
     pub(super) fn accept_disk(&mut self, disk: &mut DiskQueue) {
         if self.is_on_copied_disk() {
             let store = self.node.mut_store();

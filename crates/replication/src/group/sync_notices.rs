@@ -29,6 +29,7 @@ impl RaftGroup {
         let term = self.term();
         let counts = |at: usize, notice: &SyncNotice| {
             notice.term == term
+                && !self.is_suspended(at)
                 && self.weigh(at, None, ReplicaState::Registered, notice.incarnation, None)
                     == ReplicaState::Registered
         };

@@ -4,6 +4,7 @@
 //! which shows both that the safeguard is needed and that the search can see what it prevents.
 
 mod state;
+mod suspension;
 mod vocabulary;
 mod world;
 
@@ -85,6 +86,7 @@ const THREE: Bounds = Bounds {
     replacement: false,
     revival: false,
     vouching: false,
+    suspension: false,
 };
 /// Among three, a registration needs everybody else. Among five, a stale leader can go unaware of
 /// one.
@@ -139,6 +141,29 @@ fn three_with_a_replaced_machine_that_is_restarted_or_emptied_beside_a_bad_disk(
 #[test]
 fn three_with_a_bad_disk_and_an_operators_word_for_the_others() {
     check(Bounds { restarts: 2, elections: 1, terms: 2, vouching: true, ..THREE }, &[]);
+}
+
+#[test]
+fn three_with_a_suspended_member_a_restart_and_a_bad_disk() {
+    let bounds = Bounds { elections: 1, terms: 2, restarts: 1, suspension: true, ..THREE };
+    check(bounds, &[(Demotion, Lost)]);
+}
+
+#[test]
+fn three_with_a_suspension_that_a_second_leader_may_never_see() {
+    check(Bounds { suspension: true, ..THREE }, &[(CommittedSuspension, Lost)]);
+}
+
+#[test]
+fn three_with_a_suspended_member_that_returns() {
+    let bounds = Bounds { elections: 1, terms: 2, records: 3, suspension: true, ..THREE };
+    check(bounds, &[CommittedReturn, ReturnEndsSponsorship].map(|safeguard| (safeguard, Lost)));
+}
+
+#[test]
+fn three_with_a_suspension_and_a_replaced_machine_that_runs_on() {
+    let bounds = Bounds { elections: 1, terms: 2, bad_disks: 2, replacement: true, ..THREE };
+    check(Bounds { suspension: true, ..bounds }, &[(NoCloneBesideSuspension, Lost)]);
 }
 
 #[test]

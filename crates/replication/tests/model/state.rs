@@ -103,6 +103,13 @@ pub(crate) struct ModelReplica {
     pub votes: [ModelAck; MAX_CAMPAIGNS],
     /// For each term.
     pub acks: [ModelAck; MAX_CAMPAIGNS],
+    /// The records that suspend it, and that register it after that, as sets of serial numbers.
+    pub suspensions: u8,
+    pub returns: u8,
+    /// The set of campaigns in which a sponsor of it has voted.
+    pub sponsored_votes: u8,
+    /// For each term, the set of indexes that a sponsor of it has acked.
+    pub sponsored_acks: [u8; MAX_CAMPAIGNS],
 }
 
 impl ModelReplica {

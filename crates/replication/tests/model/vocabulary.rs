@@ -25,6 +25,8 @@ pub(crate) struct Bounds {
     pub revival: bool,
     /// Whether an operator may vouch for a restarted replica whose disk is intact.
     pub vouching: bool,
+    /// Whether a leader may suspend any other member, dead or not.
+    pub suspension: bool,
 }
 
 impl Bounds {
@@ -70,6 +72,17 @@ pub(crate) enum Safeguard {
     MissedBoot,
     /// A region that has restarted whole counts only beside every other.
     Witness,
+    /// A suspended member counts as unregistered, where the log has its suspension.
+    Demotion,
+    /// It counts again only once its registration has committed.
+    CommittedReturn,
+    /// A sponsor knows that the suspension has committed.
+    CommittedSuspension,
+    /// A sponsor's log has no later registration of the suspended member, even an uncommitted one.
+    ReturnEndsSponsorship,
+    /// A clone is not started beside its running original while a member is suspended. This one is
+    /// the fault model's: the clone is a bad disk, and a silent member is a second.
+    NoCloneBesideSuspension,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -95,6 +108,13 @@ pub(crate) enum ModelStep {
     Propose,
     /// Proposes a record that names the successor of the replaced machine.
     ProposeRegistration,
+    ProposeSuspension {
+        member: usize,
+    },
+    /// Proposes a registration of the suspended member.
+    ProposeReturn {
+        member: usize,
+    },
     /// Takes an append, however old, that ends at `index`.
     Take {
         campaign: usize,

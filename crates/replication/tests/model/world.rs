@@ -64,7 +64,7 @@ impl Rules {
         for who in state.running(self.bounds) {
             let me = &state.replicas[who];
             self.elections(state, who, &mut steps);
-            self.appends(state, me, &mut steps);
+            self.appends(state, who, &mut steps);
             self.recoveries(state, me, &mut steps);
             self.faults(state, who, &mut steps);
             for step in steps.drain(..) {
@@ -107,7 +107,11 @@ impl Rules {
             };
             let vote = |member| match state.best(member, cast) {
                 Unregistered if saw_empty => Registered,
-                weight => weight,
+                weight => {
+                    let is_sponsored = state.replicas[member].sponsored_votes >> at & 1 == 1
+                        || self.sponsored(state, who, me) == Some(member);
+                    self.counted_as(state, log, (member, weight), is_sponsored)
+                }
             };
             if me.runs == Some(at as u8) && self.voters.is_quorum(vote) {
                 steps.push(Win);
@@ -115,10 +119,12 @@ impl Rules {
         }
     }
 
-    fn appends(&self, state: &ModelState, me: &ModelReplica, steps: &mut Vec<ModelStep>) {
+    fn appends(&self, state: &ModelState, who: usize, steps: &mut Vec<ModelStep>) {
+        let me = &state.replicas[who];
         for (campaign, won) in state.winners().filter(|(_, won)| won.term >= me.term) {
             if me.runs == Some(campaign as u8) && state.records < self.bounds.records {
                 steps.push(Propose);
+                self.suspensions(state, (who, won.log), steps);
                 let awaits = |r: &ModelReplica| r.is_successor && r.boot.is_some();
                 if !me.is_ghost && state.replicas.iter().any(awaits) {
                     steps.push(ProposeRegistration);
@@ -177,11 +183,15 @@ impl Rules {
         }
         let is_alone = (0..MAX_REPLICAS).all(|other| other == who || !state.replicas[other].is_bad);
         if state.bad_disks < self.bounds.bad_disks && is_alone {
-            steps.extend([Wipe, Restore]);
+            // Until it is registered, a successor's only old disk is the ghost's.
+            let is_clone = state.replicas[who].is_successor && state.replicas[who].boot.is_some();
+            steps.push(Wipe);
+            steps.extend((!is_clone || self.may_clone(state)).then_some(Restore));
             // One that is not registered would stay a bad disk for as long as it ran.
             let is_registered = state.replicas[who].boot.is_none();
             if self.bounds.replacement && is_registered && !state.replicas[GHOST].is_ghost {
-                steps.extend([false, true].map(|is_clone| Replace { is_clone }));
+                steps.push(Replace { is_clone: false });
+                steps.extend(self.may_clone(state).then_some(Replace { is_clone: true }));
             }
         }
         if state.disasters < self.bounds.disasters && is_alone {
@@ -196,7 +206,7 @@ impl Rules {
         who: usize,
         step: ModelStep,
     ) -> Option<ModelState> {
-        let mut me = state.replicas[who];
+        let (mut me, before) = (state.replicas[who], state.replicas.map(|it| it.sponsored_acks));
         let log_of = |campaign: usize, index| state.campaigns[campaign].log.through(index);
         match step {
             StartCampaign { term } => self.start_campaign(&mut state, &mut me, term),
@@ -205,19 +215,34 @@ impl Rules {
                 me.vote = Some(campaign as u8);
                 let weight = self.weight_in(&state, &me, state.campaigns[campaign].log);
                 me.votes[campaign].give(0, weight);
+                if let Some(other) = self.sponsored(&state, who, &me) {
+                    state.replicas[other].sponsored_votes |= 1 << campaign;
+                }
             }
             Win => state.campaigns[me.runs.unwrap() as usize].won = true,
-            Propose | ProposeRegistration => {
+            Propose | ProposeRegistration | ProposeSuspension { .. } | ProposeReturn { .. } => {
                 let Campaign { term, log, .. } = &mut state.campaigns[me.runs.unwrap() as usize];
                 state.records += 1;
                 log.0[log.len() as usize] = *term << 4 | state.records;
                 state.registrations |=
                     u8::from(matches!(step, ProposeRegistration)) << state.records;
+                let serial = 1 << state.records;
+                match step {
+                    ProposeSuspension { member } => state.replicas[member].suspensions |= serial,
+                    ProposeReturn { member } => state.replicas[member].returns |= serial,
+                    _ => {}
+                }
+                me = state.replicas[who];
             }
             Take { campaign, index } | TakeWithoutData { campaign, index } => {
                 me.log.accept(log_of(campaign, index));
                 me.lacks_data = matches!(step, TakeWithoutData { .. });
                 self.acknowledge(&state, &mut me, campaign, index);
+                if let Some(other) = self.sponsored(&state, who, &me) {
+                    let term = me.term as usize - 1;
+                    let acked = (state.commit_index[term] + 1..=index).map(|at| 1 << at);
+                    state.replicas[other].sponsored_acks[term] |= acked.sum::<u8>();
+                }
             }
             AckUnsynced { campaign, index } => self.acknowledge(&state, &mut me, campaign, index),
             ClaimRegistration => self.register(&mut me),
@@ -239,7 +264,8 @@ impl Rules {
                 me = state.replicas[who];
             }
         }
-        if matches!(step, Take { .. }) && me == state.replicas[who] {
+        let has_sponsored = state.replicas.map(|it| it.sponsored_acks) != before;
+        if matches!(step, Take { .. }) && me == state.replicas[who] && !has_sponsored {
             return None;
         }
         state.replicas[who] = me;
@@ -316,9 +342,16 @@ impl Rules {
 
     fn count(&self, state: &mut ModelState) {
         for (term, commit_index) in state.commit_index.into_iter().enumerate() {
+            let won = state.winners().find(|(_, won)| won.term as usize == term + 1);
+            let log = won.map(|(_, won)| won.log).unwrap_or_default();
             let is_held = |index: &u8| {
                 let ack = |holder: usize| state.replicas[holder].acks[term].weight(*index);
-                self.holders.is_quorum(|member| state.best(member, ack))
+                self.holders.is_quorum(|member| {
+                    let is_sponsored =
+                        state.replicas[member].sponsored_acks[term] >> index & 1 == 1;
+                    let said = (member, state.best(member, ack));
+                    self.counted_as(state, log.through(*index), said, is_sponsored)
+                })
             };
             state.commit_index[term] =
                 (commit_index + 1..=state.records).rfind(is_held).unwrap_or(commit_index);
@@ -333,7 +366,9 @@ impl Rules {
             let replica = &mut state.replicas[who];
             for (at, commit_index) in state.commit_index.iter().enumerate() {
                 replica.acks[at] = ModelAck(replica.acks[at].0.map(|set| set & !1 << commit_index));
+                replica.sponsored_acks[at] &= !1 << commit_index;
                 if !is_open[at] && !needs_past {
+                    replica.sponsored_votes &= !(1 << at);
                     replica.votes[at] = ModelAck::default();
                 }
             }
@@ -355,14 +390,19 @@ impl Rules {
     }
 
     /// The same, to a listener with this log.
-    fn weight_in(&self, state: &ModelState, replica: &ModelReplica, log: ModelLog) -> ReplicaState {
+    pub(crate) fn weight_in(
+        &self,
+        state: &ModelState,
+        replica: &ModelReplica,
+        log: ModelLog,
+    ) -> ReplicaState {
         let is_retired =
             replica.is_ghost && (1..=log.len()).any(|at| state.is_registration(log, at));
         let safeguard = if replica.boot.is_some() { MissedBoot } else { Supersede };
         if is_retired && !self.lacks(safeguard) { Empty } else { self.weight(replica) }
     }
 
-    fn lacks(&self, safeguard: Safeguard) -> bool {
+    pub(crate) fn lacks(&self, safeguard: Safeguard) -> bool {
         self.without == Some(safeguard)
     }
 }

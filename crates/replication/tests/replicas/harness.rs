@@ -156,6 +156,12 @@ impl GroupHarness {
         }
     }
 
+    /// Tells every replica that its connection to this member has ended.
+    pub(crate) fn disconnect(&mut self, member: usize) {
+        let peer = peer(self.replicas.len(), member);
+        self.replicas.iter_mut().for_each(|it| it.group.on_disconnected(it.now, peer));
+    }
+
     /// Whether a member gets registered, with only these replicas running.
     pub(crate) fn registers(&mut self, member: usize, among: &[usize]) -> bool {
         self.reaches(among, |rig| rig.replica_state(member) == ReplicaState::Registered)

@@ -14,4 +14,5 @@ mod returning;
 mod rivals;
 mod slow_disks;
 mod stalls;
+mod suspended;
 mod tape;

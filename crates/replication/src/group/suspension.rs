@@ -1,0 +1,142 @@
+//! Suspensions: how two of a group's three replicas outlive a restart while the third is dead.
+//!
+//! A restarted replica may have an old disk, and have forgotten a quorum that it made with the dead
+//! one. So beforehand, the two survivors commit a record that **suspends** the third:
+//!
+//! 1. Whoever has that record, committed or not, counts the third as unregistered, until a later
+//!    registration of it has committed. A quorum that counts it then needs all three.
+//! 2. So **every quorum includes both survivors.** One that is still registered, and whose log has
+//!    no later registration of the third, has missed no commit and no election.
+//! 3. It therefore **sponsors** the other survivor, which counts beside it as if vouched for.
+//!
+//! The price is that the third cannot stand in for a survivor until both have taken it back. That is
+//! so after any restart, so only a member that is presumed dead is suspended. A wrong presumption
+//! costs only progress. `journal/second-restart.md` has the whole argument.
+
+use std::time::Duration;
+
+use meridian_model::{Instant, Lane, Peer};
+use meridian_protocol::ReplicaState::{self, Empty, Registered, Unregistered, Vouched};
+use meridian_protocol::timing::{FAILURE_TIMEOUT, HEARTBEAT};
+
+use super::registrations::Suspension;
+use super::{MemberState, RaftGroup};
+
+/// A member that has been out of reach for this long is presumed dead.
+const SILENCE: Duration = Duration::from_secs(60);
+/// Or for this long, after a sign that its process has ended.
+const SILENCE_AFTER_A_SIGN: Duration = Duration::from_millis(300);
+/// An older sign does not explain a silence.
+const SIGN_LASTS: Duration = Duration::from_secs(2);
+
+impl MemberState {
+    fn is_presumed_dead(&self, now: Instant) -> bool {
+        let silence = HEARTBEAT * self.left_out_for.into();
+        let explains = |at: Instant| at >= self.heard_at && now - at <= silence + SIGN_LASTS;
+        silence >= if self.ended_at.is_some_and(explains) { SILENCE_AFTER_A_SIGN } else { SILENCE }
+    }
+}
+
+impl RaftGroup {
+    /// A connection that ends after a silence has only timed out.
+    pub(super) fn note_disconnection(&mut self, now: Instant, peer: Peer) {
+        for member in self.members.iter_mut().filter(|it| it.peer == peer && it.left_out_for == 0) {
+            member.ended_at = Some(now);
+        }
+    }
+
+    pub(super) fn note_stop(&mut self, lane: Lane) {
+        let peer = self.config.me.in_lane(lane);
+        for member in self.members.iter_mut().filter(|it| it.peer == peer) {
+            member.ended_at = Some(self.timer.due);
+        }
+    }
+
+    /// The one that is in force, as far as this replica knows.
+    pub(super) fn suspension(&self) -> Option<Suspension> {
+        let latest = self.registrations().suspension()?;
+        let member = self.members.get(latest.member())?;
+        (latest.index > member.reinstated_through).then_some(latest)
+    }
+
+    pub(super) fn is_suspended(&self, member: usize) -> bool {
+        self.suspension().is_some_and(|it| it.member() == member)
+    }
+
+    /// The member that this replica sponsors.
+    pub(super) fn sponsored(&self) -> Option<usize> {
+        let suspension = self.suspension().filter(|it| self.registrations().is_binding(*it))?;
+        let may_sponsor = suspension.member() != self.me && self.replica_state() == Registered;
+        (0..self.members.len())
+            .find(|at| may_sponsor && ![self.me, suspension.member()].contains(at))
+    }
+
+    /// What a vote or an ack counts for here, if its member was in this state.
+    pub(super) fn counted_as(&self, member: usize, state: ReplicaState) -> ReplicaState {
+        match state {
+            Registered | Vouched if self.is_suspended(member) => Unregistered,
+            Unregistered if self.sponsored() == Some(member) => Vouched,
+            state => state,
+        }
+    }
+
+    /// The same, beside a vote or an ack of this replica's sponsor.
+    pub(super) fn counted_beside_sponsor(
+        &self,
+        member: usize,
+        state: ReplicaState,
+    ) -> ReplicaState {
+        if (member, state) == (self.me, Unregistered) {
+            Vouched
+        } else {
+            self.counted_as(member, state)
+        }
+    }
+
+    /// Whether these members could commit, in the states that they last reported.
+    pub(super) fn could_commit(&self, is_included: impl Fn(&MemberState) -> bool) -> bool {
+        let has_sponsor = self.members.iter().any(|it| it.sponsors_me && is_included(it));
+        self.voter_set.is_quorum(|at| match &self.members[at] {
+            member if at != self.me && !is_included(member) => Empty,
+            member if has_sponsor => self.counted_beside_sponsor(at, member.replica_state),
+            member => self.counted_as(at, member.replica_state),
+        })
+    }
+
+    /// At an operator's word, a suspended member that is in reach counts again.
+    pub(super) fn waive_suspension(&mut self) {
+        if let Some(suspension) = self.suspension()
+            && self.members[suspension.member()].round_trip.is_some()
+        {
+            self.members[suspension.member()].reinstated_through = suspension.index;
+        }
+    }
+
+    pub(super) fn propose_suspension(&mut self, now: Instant) {
+        let home = self.config.me.region();
+        let is_three_at_home =
+            self.members.len() == 3 && self.members.iter().all(|it| it.peer.region() == home);
+        if is_three_at_home
+            && self.is_leader()
+            && let Some(dead) = self.members.iter().position(|it| it.is_presumed_dead(now))
+            && !self.is_transferring()
+            && self.suspension().is_none()
+            && self.could_commit(|it| now - it.heard_at <= FAILURE_TIMEOUT)
+        {
+            let _ = self.node.propose(Suspension::context(dead), Vec::new());
+        }
+    }
+
+    /// Whether to propose a suspended member's registration. That ends the sponsorship at once, so
+    /// the group must be able to commit without it.
+    pub(super) fn may_reinstate(&self, now: Instant, suspension: Suspension) -> bool {
+        let state = |at: usize| match &self.members[at] {
+            member if at == self.me || now - member.heard_at <= FAILURE_TIMEOUT => {
+                member.replica_state
+            }
+            _ => Empty,
+        };
+        self.members[suspension.member()].progress.acked >= suspension.index
+            && self.voter_set.is_quorum(state)
+    }
+}

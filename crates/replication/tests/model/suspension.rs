@@ -1,0 +1,92 @@
+//! The model's suspensions and sponsors. Whoever could know that a record is committed does.
+
+use meridian_protocol::ReplicaState::{self, Registered, Unregistered, Vouched};
+
+use crate::state::{GHOST, ModelLog, ModelReplica, ModelState};
+use crate::vocabulary::ModelStep::{self, ProposeReturn, ProposeSuspension};
+use crate::vocabulary::Safeguard::*;
+use crate::world::Rules;
+
+const MEMBERS: std::ops::Range<usize> = 0..3;
+
+struct Suspension {
+    member: usize,
+    is_committed: bool,
+    has_pending_return: bool,
+}
+
+impl Rules {
+    /// The one that is in force for a listener with this log.
+    fn suspension(&self, state: &ModelState, log: ModelLog) -> Option<Suspension> {
+        if !self.bounds.suspension {
+            return None;
+        }
+        let is_in = |set: u8, index| set >> log.serial(index) & 1 == 1;
+        let is_committed =
+            |index| state.committed().any(|(_, it)| it.starts_with(log.through(index)));
+        let (index, member) = (1..=log.len()).rev().find_map(|index| {
+            Some((index, { MEMBERS }.find(|at| is_in(state.replicas[*at].suspensions, index))?))
+        })?;
+        let back = (index..=log.len()).find(|at| is_in(state.replicas[member].returns, *at));
+        let is_over = back.is_some_and(|at| is_committed(at) || self.lacks(CommittedReturn));
+        let (is_committed, has_pending_return) = (is_committed(index), back.is_some());
+        (!is_over).then_some(Suspension { member, is_committed, has_pending_return })
+    }
+
+    /// What a leader with this log may propose.
+    pub(crate) fn suspensions(
+        &self,
+        state: &ModelState,
+        (leader, log): (usize, ModelLog),
+        steps: &mut Vec<ModelStep>,
+    ) {
+        let is_clone = |it: &ModelReplica| it.is_successor && it.replica_state() == Unregistered;
+        let has_clone = state.replicas.iter().any(is_clone) && !self.lacks(NoCloneBesideSuspension);
+        match self.suspension(state, log) {
+            Some(Suspension { member, .. }) => steps.push(ProposeReturn { member }),
+            None if self.bounds.suspension && !has_clone => {
+                steps.extend(
+                    MEMBERS.filter(|it| *it != leader).map(|member| ProposeSuspension { member }),
+                );
+            }
+            None => {}
+        }
+    }
+
+    pub(crate) fn may_clone(&self, state: &ModelState) -> bool {
+        state.replicas.iter().all(|it| it.suspensions == 0) || self.lacks(NoCloneBesideSuspension)
+    }
+
+    /// The member that a replica sponsors.
+    pub(crate) fn sponsored(
+        &self,
+        state: &ModelState,
+        who: usize,
+        me: &ModelReplica,
+    ) -> Option<usize> {
+        let suspension = self.suspension(state, me.log)?;
+        let is_me =
+            |at: usize| if who == GHOST { state.replicas[at].is_successor } else { at == who };
+        let may_sponsor = !is_me(suspension.member)
+            && self.weight_in(state, me, me.log) == Registered
+            && (suspension.is_committed || self.lacks(CommittedSuspension))
+            && (!suspension.has_pending_return || self.lacks(ReturnEndsSponsorship));
+        { MEMBERS }.find(|at| may_sponsor && !is_me(*at) && *at != suspension.member)
+    }
+
+    /// What a member's vote or ack counts for, to a listener with this log.
+    pub(crate) fn counted_as(
+        &self,
+        state: &ModelState,
+        log: ModelLog,
+        (member, weight): (usize, ReplicaState),
+        is_sponsored: bool,
+    ) -> ReplicaState {
+        let is_suspended = || self.suspension(state, log).is_some_and(|it| it.member == member);
+        match weight {
+            Registered | Vouched if is_suspended() && !self.lacks(Demotion) => Unregistered,
+            Unregistered if is_sponsored => Vouched,
+            weight => weight,
+        }
+    }
+}

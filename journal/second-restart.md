@@ -1,0 +1,75 @@
+# A restart beside a dead member
+
+**The problem.** With one machine of a region dead, one ordinary restart of another closed the region until an operator vouched. An independent review showed it with a script: no verdict for 30 s.
+A restarted replica may have an old disk, and the dead one may hold the only other copy of what it has forgotten. Repair takes minutes, and a rolling upgrade restarts every node, so the two will meet.
+
+## The rule
+
+Call the survivors A and B, and the dead member C.
+
+1. A and B commit a record that **suspends** C.
+2. Whoever has that record counts C as unregistered, until a later registration of C has committed.
+3. A **sponsors** B if A is registered, knows that the suspension has committed, and has no later registration of C in its log, committed or not. Beside a vote or an ack of its sponsor, an unregistered B counts as if vouched for. The same holds with A and B swapped.
+
+The same script now gets its verdict 0.4 s after the restart.
+
+## Why it is safe
+
+Raft needs each quorum to share, with every earlier one, a member that remembers. We show that a sponsor A is such a member.
+
+- **Quorums before the suspension** matter no more. A holds the log through a committed record, so it holds all that was committed before, and its term is at least that record's.
+- **Every quorum since includes A.** The only other is B and C. If B has restarted, it needs a sponsor, and C is none: C would need a suspension of A with no registration after it, but C acked that registration before C could be suspended, and if C has forgotten, it has restarted.
+  If B has not restarted, or has been registered again, it has the suspension. So has any candidate that it votes for, and any leader whose later records it acks. Each of them counts C as unregistered, and so needs all three.
+- **That ends only when a registration of C commits,** which by the same argument takes A's ack. So A has it in its log first, and stops sponsoring then.
+- **A remembers.** It is registered, so it has run without a break since a committed record that is newer than anything it could have forgotten.
+
+So A has every committed record, and votes once in each term. B's forgotten votes and acks were all beside A's. B's acks count only for records newer than its boot, as before, so each record is still on two disks.
+
+When to suspend plays no part in this. [The model](../crates/replication/tests/model/suspension.rs) lets a leader suspend anybody at any time.
+
+| three replicas and a bad disk, with | states | a record is lost without |
+|---|---|---|
+| a restart | 852,805 | counting C as unregistered |
+| two elections | 1,578,857 | the sponsor knowing that the suspension has committed |
+| C's return | 1,288,767 | waiting for the return to commit; ending the sponsorship before that |
+| a replaced machine that runs on, and a second bad disk | 1,219,043 | the first limit below |
+
+## What it costs
+
+A cannot tell "B restarted" from "B went on with C, and was then put back". So one of the two pairs had to stop being a quorum: **a suspended C cannot stand in for A.**
+That costs nothing if C has restarted, since it could not before either. So C is suspended only when it is presumed dead:
+
+| sign | wait |
+|---|---|
+| Its connection ends while its link was still working, or its role has been stopped for a move. | three heartbeats out of reach |
+| None: it may be frozen or cut off. | a minute, as for a repair |
+
+A member that returns from more than a minute's cut just as another is lost now needs `vouch`, which waives the suspension at the replicas that it reaches.
+
+Two stories that used to wait can now lose a record. In each, A runs on unheard while the group goes on without it, and B is then put back to before that, and hears A first.
+
+- A's disk is cloned and started while A still runs and C is dead. That is two bad disks at once, outside the fault model.
+- An operator vouches for B and a suspended C while A still runs. The runbook says to stop A.
+
+## Options
+
+| option | why not |
+|---|---|
+| Trust A if it has committed anything without C. | C may be only cut off from A, and go on with B. |
+| Remove C from the group, as Raft would. | A group of two needs both, so after a blackout with all three back, C's disk would count for nothing. |
+| Register a boot of C that does not exist. | The same: C's own disk would have missed a boot. |
+| Suspend after any short silence. | Then a pause of C, followed by the loss of A, stops the group, against promise 19. |
+| Let the steward vouch. | It cannot know that a disk is intact. |
+
+The merger of several regions has no suspensions, since the other regions register its voters.
+
+## What is left
+
+Both survivors restarting together still wait. So does one that restarts within a minute of a machine's silent death, or within a failure timeout of C's registration being proposed.
+
+## Wrong guesses
+
+- We first meant to register C as soon as it was back. With an empty C and a restarted B, that ended the sponsorship while nothing else could commit. A leader now registers B first.
+- A waived suspension was taken to be over, so no registration followed, and C stayed suspended in its own log for ever.
+- We expected the model to lose a record if a restarted replica could sponsor too. With one restart and one bad disk it finds none, since one of two that sponsor each other is intact. That would carry a group through a power cut beside a dead member.
+  It was not built: it has not been argued for a region that is put back whole.
