@@ -6,7 +6,7 @@ import socket
 from auditor import HEALTH_TIMEOUT
 from command import Command
 from demo import REGIONS
-from faults import ANY_WAIT, SHORT_OF_A_QUORUM, Operator
+from faults import ANY_WAIT, Operator
 from targeted_faults import OUTAGES, merger_leader
 
 # What the documents give: the silence after which a node is repaired, and the longest stop.
@@ -30,7 +30,7 @@ def new_machine(op: Operator, region: str) -> tuple[str, str]:
 
 def change(op: Operator, *words: str, victims: tuple[str, ...] = ()) -> None:
     """Runs a `node` command to its end. Each fault comes as it reports a new stage."""
-    command, may_wait = Command(op, "node", *words), set()
+    command = Command(op, "node", *words)
     for _ in range(FAULTS_PER_CHANGE if victims else 0):
         for _ in range(op.random.randint(1, 3)):
             command.wait_for_news()
@@ -38,15 +38,12 @@ def change(op: Operator, *words: str, victims: tuple[str, ...] = ()) -> None:
         targets = {*op.demo.machines(), *REGIONS, "merger", "all"}
         victim = op.random.choice([it for it in victims if it in targets])
         op.fault("kill" if victim == "all" else op.random.choice([*OUTAGES, "kill"]), victim)
-        if victim == "all":
-            # A moving replica is its group's bad disk, and no merger is left to give its role back.
-            may_wait = {op.demo.homes[it] for it in victims if it in op.demo.homes}
         if op.random.random() < 0.5:
             command.kill()
         op.wait(0.3, 2)
         op.heal()
         command.resume()
-    command.finish(24, lambda: may_wait and op.vouch_if_asked(may_wait, SHORT_OF_A_QUORUM))
+    command.finish(24)
     op.demo.follow()
 
 

@@ -1,6 +1,6 @@
 //! The blocks that a hub holds: its own region's as a sequencer replica, and the others' as mirrors.
 
-use meridian_log::Sequencer;
+use meridian_log::{RegionLog, Sequencer};
 use meridian_model::{BlockNumber, Cluster, Origin, Peer, Region};
 use meridian_protocol::disk::{RecoveredDisk, TapeId};
 use meridian_protocol::records::FoldLayout;
@@ -74,6 +74,25 @@ impl RegionLogs {
                 mirror.skip_to(through, *fingerprint, disk);
                 *ready = BlockNumber::ZERO;
             }
+        }
+    }
+
+    /// After a blackout, a sequencer that lacks a member has no leader to say which of its blocks are
+    /// committed, and only a fold can give a moving hub back. So the gate then opens for those that
+    /// other regions have copied, since no other is shipped.
+    pub(super) fn admitting_copied_blocks<'a>(
+        &self,
+        region: Region,
+        log: RegionLog<'a>,
+    ) -> RegionLog<'a> {
+        let is_own = self.mirrors[region.index()].is_none();
+        match is_own.then(|| self.sequencer.group.copied_while_leaderless()).flatten() {
+            Some(copied) if copied > log.blocks.head() => {
+                // It still folds only what it has.
+                let limit = Some(log.limit.map_or(log.ready, |it| it.min(log.ready)));
+                RegionLog { ready: copied.into(), limit, ..log }
+            }
+            _ => log,
         }
     }
 
