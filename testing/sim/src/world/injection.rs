@@ -64,7 +64,12 @@ impl World {
 
     /// Tells the other nodes' roles that it is disconnected, whether or not it still runs.
     pub(crate) fn reset_connections(&mut self, peer: Peer) {
-        let (now, here) = (self.now(), self.process(peer).node);
+        let here = self.process(peer).node;
+        self.reset_connections_of(peer, here);
+    }
+
+    pub(super) fn reset_connections_of(&mut self, peer: Peer, here: super::NodeIndex) {
+        let now = self.now();
         for pid in 0..self.processes.len() {
             let there = self.processes[pid].node;
             if there != here && self.network.copies(here, there) > 0 {

@@ -3,6 +3,7 @@
 //! It does what a node's host does, and no role can tell the difference. Everything that a role
 //! writes, commits or answers is shown to the [`Oracle`] as it happens.
 
+mod builds;
 mod clock;
 mod costly;
 mod disk;

@@ -7,11 +7,12 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use meridian_model::cluster::{Amendment, Membership, RoleName, Stage};
-use meridian_model::{Cluster, Instant, Peer, StoreKind};
+use meridian_model::{Cluster, Edition, Instant, Peer, StoreKind};
 use meridian_protocol::status::Status;
 use meridian_protocol::{BootId, Input, ReplicaState};
 use meridian_steward::{Agent, AgentEffect, NodeMessage, NodeReport, RoleReport};
 
+use super::builds::SimBuild;
 use super::injection::DiskOrigin;
 use super::process::ProcessInput;
 use super::{Backup, NodeIndex, Pid, SimEvent, SimProcess, World};
@@ -19,7 +20,8 @@ use super::{Backup, NodeIndex, Pid, SimEvent, SimProcess, World};
 const REPAIR_AFTER: Duration = Duration::from_secs(4);
 
 pub(super) struct SimNode {
-    cluster: Arc<Cluster>,
+    pub(super) cluster: Arc<Cluster>,
+    pub(super) build: SimBuild,
     /// The process whose disk is each role's folder, or that is the node's gateway.
     folders: BTreeMap<RoleName, Pid>,
     /// How many faults are keeping it down.
@@ -28,6 +30,11 @@ pub(super) struct SimNode {
 }
 
 impl SimNode {
+    fn new(cluster: Arc<Cluster>, folders: BTreeMap<RoleName, Pid>) -> Self {
+        let build = SimBuild::knowing(cluster.editions().required);
+        Self { cluster, build, folders, down: 1, agent: None }
+    }
+
     fn leftovers(&self, me: NodeIndex) -> impl Iterator<Item = RoleName> {
         let own = &self.cluster.nodes()[me].roles;
         self.folders
@@ -38,14 +45,14 @@ impl SimNode {
 }
 
 /// A copy of a node's whole disk.
-pub(crate) struct NodeBackup(Arc<Cluster>, Vec<(Peer, Backup)>);
+pub(crate) struct NodeBackup(Arc<Cluster>, Vec<(Peer, Backup)>, Edition);
 
 impl World {
     pub(crate) fn start_agents(&mut self) {
         let first = self.cluster();
         for node in first.present_nodes() {
             let folders = first.hosted_by(node).map(|peer| (peer.into(), self.pid(peer))).collect();
-            self.nodes.push(SimNode { cluster: first.clone(), folders, down: 1, agent: None });
+            self.nodes.push(SimNode::new(first.clone(), folders));
             self.restart_node(node);
         }
     }
@@ -71,9 +78,18 @@ impl World {
         self.reconcile(node);
     }
 
+    /// The same, but its machine closes its connections.
+    pub(crate) fn kill_node(&mut self, node: NodeIndex) {
+        self.crash_node(node);
+        for peer in self.nodes[node].cluster.clone().hosted_by(node) {
+            self.reset_connections_of(peer, node);
+        }
+    }
+
     pub(crate) fn restart_node(&mut self, node: NodeIndex) {
         self.nodes[node].down -= 1;
-        if self.nodes[node].down == 0 {
+        let editions = self.nodes[node].cluster.editions();
+        if self.is_up(node) && !self.exit_unless_it_knows(node, editions.required) {
             let (boot, now) = (BootId(self.rng.any()), Instant::ZERO + self.now());
             self.nodes[node].agent = Some(
                 Agent::new(node, boot, REPAIR_AFTER, now)
@@ -93,22 +109,24 @@ impl World {
         NodeBackup(
             self.nodes[node].cluster.clone(),
             self.nodes[node].folders.values().map(copy).collect(),
+            self.nodes[node].build.held.get(),
         )
     }
 
     /// It starts from the cluster file if it is in that, and otherwise joins.
     pub(crate) fn empty_backup(&self, node: NodeIndex) -> NodeBackup {
         let first = Some(self.plan.cluster.clone()).filter(|first| node < first.nodes().len());
-        NodeBackup(first.unwrap_or(self.cluster()), Vec::new())
+        NodeBackup(first.unwrap_or(self.cluster()), Vec::new(), Edition::default())
     }
 
     pub(crate) fn swap_node_disk(
         &mut self,
         node: NodeIndex,
-        NodeBackup(cluster, disks): NodeBackup,
+        NodeBackup(cluster, disks, held): NodeBackup,
     ) {
         assert!(self.nodes[node].down > 0, "a disk is swapped only while its node is down");
         (self.nodes[node].cluster, self.nodes[node].folders) = (cluster, BTreeMap::new());
+        self.nodes[node].build.held.set(held);
         disks.into_iter().for_each(|(peer, disk)| self.add_process(node, peer, disk));
     }
 
@@ -120,7 +138,11 @@ impl World {
         };
         let SimProcess { peer: from, node: here, .. } = self.processes[sender];
         let there = locate(here, to).filter(|there| locate(*there, from) == Some(here))?;
-        let receiver = *self.nodes[there].folders.get(&to.into())?;
+        let receiver =
+            *self.nodes[there].folders.get(&to.into()).filter(|_| self.understands(there, here))?;
+        if self.is_up(there) {
+            self.nodes[there].build.meet(self.nodes[here].build.held.get());
+        }
         (self.processes[receiver].peer == to).then_some(receiver)
     }
 
@@ -149,8 +171,7 @@ impl World {
             self.coverage.add("change: shards replaced", switched.count() as u64);
             for node in self.nodes.len()..cluster.nodes().len() {
                 self.network.extend(&self.plan, &cluster);
-                let (cluster, folders) = (cluster.clone(), BTreeMap::new());
-                self.nodes.push(SimNode { cluster, folders, down: 1, agent: None });
+                self.nodes.push(SimNode::new(cluster.clone(), BTreeMap::new()));
                 self.restart_node(node);
                 self.coverage.note("change: node added");
             }
@@ -186,12 +207,16 @@ impl World {
             world.arrive(pid, ProcessInput::Input(input));
         };
         match effect {
+            _ if !self.is_up(node) => {}
             AgentEffect::Send(to, message) => self.tell(node, to, message),
             AgentEffect::Command(role, command) => give(self, role, Input::Admin(command)),
             AgentEffect::Amend(hub, amendment) => give(self, hub, Input::Amend(amendment)),
             AgentEffect::Adopt(cluster)
                 if cluster.version() > self.nodes[node].cluster.version() =>
             {
+                if self.exit_unless_it_knows(node, cluster.editions().required) {
+                    return;
+                }
                 self.nodes[node].cluster = cluster.clone();
                 self.reconcile(node);
                 cluster
@@ -213,7 +238,8 @@ impl World {
     }
 
     fn tell(&mut self, from: NodeIndex, to: NodeIndex, message: NodeMessage) {
-        for message in std::iter::repeat_n(message, self.network.copies(from, to)) {
+        let copies = if self.understands(to, from) { self.network.copies(from, to) } else { 0 };
+        for message in std::iter::repeat_n(message, copies) {
             let delay = self.network.delay(self.now(), from, to);
             self.queue.after(delay, SimEvent::Agent(to, Some((from, message))));
         }
@@ -222,6 +248,9 @@ impl World {
     /// Runs just the roles that the node's configuration gives it, or none if it is down.
     fn reconcile(&mut self, node: NodeIndex) {
         let (cluster, is_up) = (self.nodes[node].cluster.clone(), self.nodes[node].down == 0);
+        if is_up {
+            self.nodes[node].build.meet(cluster.editions().written);
+        }
         let wanted = Vec::from_iter(cluster.hosted_by(node).filter(|_| is_up));
         for pid in Vec::from_iter(self.nodes[node].folders.values().copied()) {
             let process = &mut self.processes[pid];

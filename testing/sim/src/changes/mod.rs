@@ -1,6 +1,10 @@
-//! An operator adds, removes and replaces machines at random, while others crash, are cut off, come
-//! back with bad disks, or die for good. Afterwards every move must end, and every dead machine's
+//! An operator adds, removes, replaces and upgrades machines at random, while others crash, are cut
+//! off, come back with bad disks, or die for good. Afterwards every move must end, and every dead machine's
 //! roles must run elsewhere.
+
+#[cfg(test)]
+mod blackouts;
+mod upgrades;
 
 use std::cell::{Cell, RefCell};
 use std::rc::Rc;
@@ -10,8 +14,8 @@ use meridian_model::cluster::{
     Amendment, Change, ChangeError, Membership, NodeConfig, RoleName, Stage,
 };
 use meridian_model::{Cluster, Peer, Region};
+use meridian_protocol::AdminCommand;
 use meridian_protocol::status::Status;
-use meridian_protocol::{AdminCommand, ReplicaState};
 use meridian_replication::awaiting_word;
 use meridian_steward::{Placement, recall, stranded_hub};
 
@@ -30,6 +34,8 @@ const LONGEST_FAULT: Duration = Duration::from_secs(8);
 /// Long enough for a move to be given up.
 const LONG_OUTAGE: Duration = Duration::from_secs(14);
 const MOST_REQUESTS: u64 = 4;
+const FAULTS: &[&str] =
+    &["crash", "kill", "blackout", "cut", "cut one way", "bad disk", "bad disk", "death"];
 
 #[derive(Clone)]
 struct Upheaval {
@@ -47,6 +53,7 @@ pub(crate) async fn run(sim: &Sim) -> Vec<TaskHandle> {
     sim.world().await_within("every move and repair to end", LENGTH + SETTLING);
     let mut tasks = clients::start(sim, end + LONGEST_FAULT);
     tasks.push(sim.spawn(make_requests(sim.clone())));
+    tasks.extend(rng.chance(0.3).then(|| sim.spawn(upgrades::run(sim.clone()))));
     let gap = rng.millis(1_000..=6_000);
     while sim.now() < end {
         sim.sleep(rng.up_to(gap)).await;
@@ -131,15 +138,19 @@ impl Upheaval {
         let victim = rng.pick(&victims);
         let span = if rng.chance(0.15) { LONG_OUTAGE } else { rng.up_to(LONGEST_FAULT) };
         let region = Vec::from_iter(cluster.nodes_in(cluster.region_of(victim)));
-        let side = if rng.chance(0.2) { region } else { vec![victim] };
+        let kind = rng.pick(FAULTS);
+        let side = match kind {
+            "blackout" => Vec::from_iter(cluster.present_nodes()),
+            _ if rng.chance(0.2) => region,
+            _ => vec![victim],
+        };
         let rest = Vec::from_iter(cluster.present_nodes().filter(|node| !side.contains(node)));
-        let kind =
-            rng.pick(&["crash", "crash", "cut", "cut one way", "bad disk", "bad disk", "death"]);
         sim.world()
             .narrate(format_args!("FAULT {kind} at node {victim} of {side:?}, for {span:.2?}"));
         match kind {
-            "crash" => {
-                side.iter().for_each(|node| sim.world().crash_node(*node));
+            "crash" | "kill" | "blackout" => {
+                let stop = if kind == "kill" { World::kill_node } else { World::crash_node };
+                side.iter().for_each(|node| stop(&mut sim.world(), *node));
                 sim.sleep(span).await;
                 side.iter().for_each(|node| sim.world().restart_node(*node));
             }
@@ -208,20 +219,15 @@ impl Upheaval {
     }
 
     /// A restarted replica needs an operator's word while a member of its group cannot come back: its
-    /// machine is destroyed, or it is draining and the merger cannot commit its return.
+    /// machine is destroyed, or it is a draining hub whose return no other region can commit.
     fn vouch_beside_the_missing(&self) {
         let (world, destroyed) = (self.sim.world(), self.destroyed.borrow());
         let cluster = world.cluster();
-        let is_believed = |region| {
-            let hubs = cluster.holders(region, RoleName::Hub).filter_map(|hub| world.status(hub));
-            let voters = hubs.filter_map(|hub| hub.groups().last());
-            voters.filter(|it| it.replica_state == ReplicaState::Registered).count() >= 2
-        };
-        let can_commit =
-            2 * cluster.regions().filter(|it| is_believed(*it)).count() > cluster.regions().len();
         let is_missing = |peer: Peer| {
             cluster.host(peer).is_some_and(|host| destroyed.contains(&host))
-                || (cluster.is_draining(peer) && !can_commit)
+                || (cluster.is_draining(peer)
+                    && cluster.regions().len() == 1
+                    && matches!(peer, Peer::Hub { .. }))
         };
         let is_excused = |peer: &Peer| {
             !world.was_put_back(*peer)
@@ -262,11 +268,13 @@ impl Upheaval {
     }
 }
 
-/// A replica that is draining or joining is its group's one bad disk, so the others may have none.
-/// Nor may a shard's only copy.
+/// A replica that is being repaired is its group's one bad disk, so the others may have none. Nor may
+/// a shard's only copy.
 fn is_relied_on(cluster: &Cluster, node: NodeIndex) -> bool {
     let is_short = |peer| {
-        cluster.move_of(peer).is_some_and(|it| matches!(it.stage, Stage::Draining | Stage::Joining))
+        cluster
+            .move_of(peer)
+            .is_some_and(|it| it.is_repair && matches!(it.stage, Stage::Draining | Stage::Joining))
     };
     cluster.hosted_by(node).any(|own| match own {
         Peer::Gateway { .. } => false,

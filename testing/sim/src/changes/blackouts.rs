@@ -1,0 +1,70 @@
+//! Every node loses power at some stage of a replica's move. It must end with no operator.
+
+use std::time::Duration;
+
+use meridian_model::api::Ack;
+use meridian_model::cluster::{Amendment, Change, ClusterFile, Stage};
+use meridian_model::{Cluster, ClusterId, Index, Lane, Peer, Region, Stripe};
+use meridian_protocol::ReplicaState;
+use meridian_protocol::status::Status;
+use meridian_steward::Placement;
+
+use super::admit;
+use crate::load::SteadyLoad;
+use crate::plan::SimPlan;
+use crate::scenario::CONVERGENCE;
+use crate::tasks::Sim;
+use crate::world::World;
+
+const HUB: Peer = Peer::Hub { region: Region(0), lane: Lane(0) };
+const STRIPE: Peer = Peer::Stripe { region: Region(0), stripe: Stripe(0), lane: Lane(0) };
+const MOMENT: Duration = Duration::from_secs(1);
+
+fn survives_a_blackout(role: Peer, is_due: fn(&World, Peer) -> bool, within: Duration) {
+    let file = ClusterFile::compact(ClusterId(1), &["east", "central", "west"], 3, 1);
+    let story = async move |sim: &Sim| {
+        sim.world().start_agents();
+        sim.world().await_within("the move to end", CONVERGENCE);
+        sim.sleep(MOMENT).await;
+        let (cluster, load) = (sim.world().cluster(), SteadyLoad::new(sim));
+        sim.spawn(load.clone().write(role.region(), 8, Ack::Regional));
+        let mut plan = Placement::new(&cluster, [], []);
+        let to = admit(&mut plan, role.region(), Vec::new()).unwrap();
+        plan.apply(Change::Queue { role, to, is_repair: false }).unwrap();
+        sim.world().propose(0, &Amendment { expects: cluster.version(), changes: plan.changes });
+        sim.until(|world| is_due(world, role)).await;
+        sim.sleep(sim.rng().up_to(within)).await;
+        (0..=to).for_each(|node| sim.world().crash_node(node));
+        load.stop();
+        sim.sleep(MOMENT).await;
+        (0..=to).for_each(|node| sim.world().restart_node(node));
+        sim.until(|world| world.cluster().moves().is_empty()).await;
+        assert_eq!(sim.world().cluster().host(role), Some(to));
+    };
+    for seed in 0..12 {
+        crate::measure(seed, SimPlan::quiet(Cluster::new(file.clone()).unwrap()), story).unwrap();
+    }
+}
+
+#[test]
+fn a_blackout_while_a_replica_drains_needs_no_operator() {
+    for role in [HUB, STRIPE] {
+        survives_a_blackout(role, |world, role| world.cluster().is_draining(role), MOMENT / 2);
+    }
+}
+
+#[test]
+fn nor_does_one_while_its_registered_successor_waits_for_other_regions_batches() {
+    let is_backfilling = |world: &World, role| {
+        let has_records = |it: &Status| {
+            it.groups().any(|it| {
+                it.replica_state == ReplicaState::Empty
+                    && it.committed > Index::ZERO
+                    && it.suspended.is_none()
+            })
+        };
+        world.cluster().move_of(role).is_some_and(|it| it.stage == Stage::Joining)
+            && world.status(role).is_some_and(has_records)
+    };
+    survives_a_blackout(STRIPE, is_backfilling, MOMENT / 20);
+}
