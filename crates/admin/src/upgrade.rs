@@ -58,7 +58,7 @@ pub async fn finish_upgrade(cluster: &Arc<Cluster>) -> Result<(ClusterStatus, bo
         cluster = Arc::clone(&status.cluster);
         let editions = cluster.editions();
         let refusal = |why: &str, nodes: &[usize]| {
-            let outcome = if has_changed || editions.required > editions.written {
+            let outcome = if upgrade(&status).phase() == UpgradePhase::Finishing {
                 "No node can go back now, so mend that and run this again"
             } else {
                 "Nothing was changed"

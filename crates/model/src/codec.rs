@@ -95,9 +95,9 @@ pub fn seal<T: Serialize + ?Sized>(format: Format, value: &T) -> Vec<u8> {
 /// `buffer` must be empty.
 fn seal_into<T: Serialize + ?Sized>(format: Format, value: &T, buffer: &mut Vec<u8>) {
     buffer.extend(format.header());
-    #[cfg(feature = "next-release")]
-    buffer.extend_from_slice(crate::next_release::preamble(format, buffer[0]));
     encode_into(value, buffer);
+    #[cfg(feature = "next-release")]
+    buffer.extend_from_slice(crate::next_release::new_field(format, buffer[0]));
     let checksum = crc32c::crc32c(buffer);
     buffer.extend_from_slice(&checksum.to_le_bytes());
 }
@@ -109,7 +109,8 @@ pub fn unseal<'a, T: Deserialize<'a>>(format: Format, bytes: &'a [u8]) -> Result
     }
     let body = format.strip_header(body)?;
     #[cfg(feature = "next-release")]
-    let body = body.and_then(|it| it.strip_prefix(crate::next_release::preamble(format, bytes[0])));
+    let body =
+        body.and_then(|it| it.strip_suffix(crate::next_release::new_field(format, bytes[0])));
     decode(body.ok_or(DecodeError::Malformed)?)
 }
 

@@ -1,7 +1,7 @@
 //! A stand-in for the next release, to which tests upgrade this one.
 //!
-//! It raises every format that a node writes, and whatever it seals in a raised version has another
-//! layout, which this release has no code to read.
+//! It raises every format that a node writes, and whatever it seals in a raised version has one more
+//! field, which this release has no code to read.
 
 use crate::{Edition, Format, StoreKind};
 
@@ -18,7 +18,7 @@ pub(crate) const RAISED: &[Format] = &[
     Format::PageToken,
 ];
 
-/// What follows the header, in something sealed that begins with this version.
-pub(crate) fn preamble(format: Format, version: u8) -> &'static [u8] {
+/// What follows the value, in something sealed that begins with this version.
+pub(crate) fn new_field(format: Format, version: u8) -> &'static [u8] {
     if version > format.version_in(Edition::OLDEST) { b"next" } else { b"" }
 }

@@ -54,10 +54,12 @@ impl Hello {
         [MAGIC.as_slice(), &length.to_le_bytes(), &body].concat()
     }
 
-    /// The hello at the start of `bytes`, if it has all arrived and is well formed.
+    /// The hello at the start of `bytes`, if it has all arrived. Neither its versions nor its checksum
+    /// are checked, so that a relay serves nodes that are newer than it.
     pub fn peek(bytes: &[u8]) -> Option<Self> {
         let (header, rest) = bytes.split_first_chunk()?;
-        codec::unseal(Format::Peer, rest.get(..body_length(header).ok()?)?).ok()
+        codec::decode_prefix(rest.get(Format::Peer.header().count()..body_length(header).ok()?)?)
+            .ok()
     }
 
     pub async fn read(stream: &mut (impl AsyncRead + Unpin)) -> Result<Self, HelloError> {
