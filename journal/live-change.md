@@ -37,8 +37,19 @@ The first 100 seeds gave no wrong answer, and 27 hangs. The ten that were traced
 | The same with one region, or after most hubs have restarted: the merger cannot commit the hub's return. | `vouch`, as for any group with a member away. |
 | With one region, a hub is destroyed just as another stops for a move. Nothing could ever commit again. | A replica stops only if both others answered the last poll, which narrows the window from 3 s. `vouch` recalls the moving hub without the log. |
 | A move waited in `handing over` for a dead replica, whose repair waited for that move. | It is given up and queued again. |
-| A machine dies for good, and a survivor of its group restarts. | None here. The scenario's operator vouches, as the runbook says. |
+| A machine dies for good, and a survivor of its group restarts. | [A suspension](second-restart.md), if there was time for one. Otherwise the scenario's operator vouches. |
 | The scenario emptied a shard's only copy. | It no longer does. |
+
+## Faults found later
+
+| fault | cause | remedy |
+|---|---|---|
+| A removed node kept some old folders. | It answered no poll while it deleted them, and 3 s of silence let the steward remove it. | It deletes in the background, and a leaver that has reported folders is waited for until it is dead. |
+| `node replace` never ended. | The new node asked only its seed for the configuration, and the seed was cut off. | It asks every node that it knows of. So does an amendment, which used to go by the nearest. |
+| A blackout while a hub drained stopped all regions. | After a blackout the merger needs every region. The other two hubs had lost their sequencer's commit index and had no leader to restore it, so their gates refused folds of their own region's blocks. An idle cluster does not show it. | Such a hub's gate opens for the blocks that other regions have copied. |
+| A blackout just after a new stripe replica was registered stopped its group. | The registration fenced off the old disk, and the new one restarted as empty. | It restarts as a known copy, which counts beside the other two. |
+
+The scenario had been cut down to one stripe, and spared the disks of a moving replica's group. It now has neither limit, unless the move is a repair, and adds blackouts, kills that close connections, and upgrades.
 
 ## Not built
 
