@@ -49,7 +49,16 @@ The first 100 seeds gave no wrong answer, and 27 hangs. The ten that were traced
 | A blackout while a hub drained stopped all regions. | After a blackout the merger needs every region. The other two hubs had lost their sequencer's commit index and had no leader to restore it, so their gates refused folds of their own region's blocks. An idle cluster does not show it. | Such a hub's gate opens for the blocks that other regions have copied. |
 | A blackout just after a new stripe replica was registered stopped its group. | The registration fenced off the old disk, and the new one restarted as empty. | It restarts as a known copy, which counts beside the other two. |
 
-The scenario had been cut down to one stripe, and spared the disks of a moving replica's group. It now has neither limit, unless the move is a repair, and adds blackouts, kills that close connections, and upgrades.
+The scenario had been cut down to one stripe, and spared the disks of a moving replica's group. It now has any count of stripes, damages those disks during a planned drain too, and adds blackouts, kills that close connections, and upgrades.
+Its first 500 seeds gave no wrong answer, and three hangs.
+
+| cause | remedy |
+|---|---|
+| A blackout while a stripe replica drained. A survivor had lost the commit of the suspension, so hubs took its reports for stale, and their gates stayed shut. | That commit is synced at once, and a replica with no leader learns of commits from pre-votes. |
+| With one region, a hub was put back as another began to drain. No true word could help. | `vouch` recalls the moving hub then too. |
+| The scenario's operator vouched for a suspended replica, and did not tell the one that had suspended it. | It tells both, as the command does. |
+
+Damaging them while the new replica joins was tried too. That is two bad disks, and outside the fault model. No answer was wrong, but with a blackout during the registration as well, one group was left with a single disk that counted, and stopped for good.
 
 ## Not built
 

@@ -8,7 +8,7 @@ The configuration names an *edition*, which is one version of every format. A bu
 
 | question | option | why, or why not |
 |---|---|---|
-| How to switch | One change, once every node runs the new build. | A node that has not heard of it stores new records from one that has, and can still be rolled back. The simulator catches this as a planted bug. |
+| How to switch | One change, once every node runs the new build. | A node that has not heard of it stores new records from one that has, and can still be rolled back. |
 | | Switch at the first frame of the new version. | It needs a sync of the disk inside the transport's read loop. |
 | | **Two changes: require it, and write it once every node has saved that.** | Chosen. |
 | Who makes the second | The stewards. | Each sees only its own region. |

@@ -1,11 +1,13 @@
 //! Gives a moving hub back to its old node without the log, at an operator's word.
 //!
-//! In a cluster of one region, the merger is just three hubs. If one is lost while another is moving,
-//! nothing can commit, not even the change that would bring the moving one back.
+//! In a cluster of one region, the merger is just three hubs. If one is lost or put back while another
+//! is moving, nothing may commit, not even the change that would bring the moving one back.
 
 use meridian_model::cluster::{Amendment, Change, ChangeError, RoleName, Stage, Version};
 use meridian_model::{Cluster, Peer, Timeline};
+use meridian_protocol::ReplicaState;
 use meridian_protocol::rebuild::StatusSnapshot;
+use meridian_protocol::status::Status;
 
 use crate::RoleReport;
 
@@ -19,8 +21,12 @@ pub fn stranded_hub(cluster: &Cluster, statuses: &StatusSnapshot<'_>) -> Option<
     })?;
     let mut others =
         cluster.holders(away.role.region(), RoleName::Hub).filter(|it| *it != away.role);
+    let has_restarted = |hub| {
+        matches!(statuses.get(&hub), Some(Status::Hub(it))
+            if it.merger.replica_state == ReplicaState::Unregistered && it.merger.leader.is_none())
+    };
     (cluster.regions().len() == 1
-        && others.any(|hub| !statuses.contains_key(&hub) || is_empty(hub)))
+        && others.any(|hub| !statuses.contains_key(&hub) || is_empty(hub) || has_restarted(hub)))
     .then_some(away.role)
 }
 

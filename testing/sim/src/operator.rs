@@ -11,6 +11,7 @@ use meridian_model::{Cluster, Peer};
 use meridian_protocol::AdminCommand;
 use meridian_protocol::ReplicaState::{Empty, Superseded};
 use meridian_protocol::rebuild::{StatusSnapshot, looks_destroyed};
+use meridian_protocol::status::Status;
 use meridian_replication::awaiting_word;
 
 use crate::scenario::command;
@@ -29,10 +30,24 @@ pub(crate) async fn attend(sim: Sim) {
         if !lasting.is_empty() {
             sim.world().narrate(format_args!("the operator vouches for {lasting:?}"));
             sim.world().coverage.note("operator: vouched beside a bad disk");
-            command(&sim, lasting.into_iter(), AdminCommand::Vouch);
+            give_word(&sim, &lasting);
         }
         seen = waiting;
     }
+}
+
+/// Those that have suspended any of these replicas must be told too.
+pub(crate) fn give_word(sim: &Sim, replicas: &[Peer]) {
+    let has_suspended_one = |status: &Status| {
+        status.groups().any(|it| it.suspended.is_some_and(|it| replicas.contains(&it)))
+    };
+    let world = sim.world();
+    let others = statuses(sim, &world).into_iter().filter(|(peer, status)| {
+        has_suspended_one(status) && !replicas.contains(peer) && !world.was_put_back(*peer)
+    });
+    let told = Vec::from_iter(replicas.iter().copied().chain(others.map(|(peer, _)| peer)));
+    drop(world);
+    command(sim, told.into_iter(), AdminCommand::Vouch);
 }
 
 /// The replicas that wait for a word which would be true, and which the promises let them need.

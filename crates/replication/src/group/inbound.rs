@@ -59,6 +59,10 @@ impl RaftGroup {
             MsgAppend | MsgSnapshot | MsgAppendResponse if !for_this_boot && !is_founding => {}
             MsgTimeoutNow => self.invitation = Some((now, message)),
             MsgRequestPreVote => {
+                // A group may have no leader for long, and a crash can lose a commit index.
+                if for_this_boot && message.commit_term == self.term() {
+                    self.node.commit(message.commit);
+                }
                 self.on_pre_vote(now, sender, message);
                 self.drop_gated_if_electing();
             }

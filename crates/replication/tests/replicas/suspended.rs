@@ -131,3 +131,15 @@ fn a_member_that_is_only_silent_is_suspended_after_a_minute() {
         assert_eq!(rig.registers(1, SURVIVORS), is_enough);
     }
 }
+
+#[test]
+fn a_survivor_with_no_leader_learns_from_the_other_what_was_committed() {
+    let mut rig = led_by_the_first(3);
+    rig.replicas[0].group.propose("acked".into());
+    assert!(rig.reaches(SURVIVORS, |rig| rig.records(0) == ["acked"]));
+    rig.restart(1);
+    (0..30).for_each(|_| rig.step(&[0]));
+    rig.restart(0);
+    assert!(rig.records(1).is_empty());
+    assert!(rig.reaches(SURVIVORS, |rig| rig.records(1) == ["acked"]));
+}

@@ -14,16 +14,14 @@ use meridian_model::cluster::{
     Amendment, Change, ChangeError, Membership, NodeConfig, RoleName, Stage,
 };
 use meridian_model::{Cluster, Peer, Region};
-use meridian_protocol::AdminCommand;
 use meridian_protocol::status::Status;
 use meridian_replication::awaiting_word;
 use meridian_steward::{Placement, recall, stranded_hub};
 
 use crate::clients;
 use crate::faults::Nemesis;
-use crate::operator::{members_beside, statuses};
+use crate::operator::{give_word, members_beside, statuses};
 use crate::rng::SimRng;
-use crate::scenario::command;
 use crate::tasks::{Sim, TaskHandle};
 use crate::world::{NodeIndex, World, between, both_ways};
 
@@ -240,7 +238,7 @@ impl Upheaval {
             .world()
             .coverage
             .add("operator: vouched beside a dead machine", excused.len() as u64);
-        command(&self.sim, excused.into_iter(), AdminCommand::Vouch);
+        give_word(&self.sim, &excused);
     }
 
     /// Adds a machine where there is no room, and removes a dead one once it has been made good.
@@ -268,13 +266,13 @@ impl Upheaval {
     }
 }
 
-/// A replica that is being repaired is its group's one bad disk, so the others may have none. Nor may
-/// a shard's only copy.
+/// A replica whose old disk is dead, or may be fenced off, is its group's one bad disk, so the others
+/// may have none. Nor may a shard's only copy.
 fn is_relied_on(cluster: &Cluster, node: NodeIndex) -> bool {
     let is_short = |peer| {
-        cluster
-            .move_of(peer)
-            .is_some_and(|it| it.is_repair && matches!(it.stage, Stage::Draining | Stage::Joining))
+        cluster.move_of(peer).is_some_and(|it| {
+            it.stage == Stage::Joining || (it.is_repair && it.stage == Stage::Draining)
+        })
     };
     cluster.hosted_by(node).any(|own| match own {
         Peer::Gateway { .. } => false,
