@@ -19,12 +19,12 @@ from link_faults import LINK_FAULTS, REGIONAL_SHARES
 from liveness import LivenessProbe
 from shard_faults import SHARD_FAULTS
 from targeted_faults import TARGETED_FAULTS
-from upgrade_faults import UPGRADE
+from upgrade_faults import UPGRADES
 from wire import Record
 
 PLAIN = OVERLAPPING_FAULTS + TARGETED_FAULTS + GREY_FAULTS + LINK_FAULTS
 PLAIN += CHANGE_FAULTS + COPY_FAULTS + SHARD_FAULTS + ABSENCE_FAULTS
-NAMES = {scenario.__name__: scenario for scenario in [*PLAIN, *SECURED, UPGRADE]}
+NAMES = {scenario.__name__: scenario for scenario in PLAIN + SECURED + UPGRADES}
 
 
 def run_scenarios(op, scenarios, liveness):
@@ -61,7 +61,7 @@ def audit(op, scenarios):
 def chosen_scenarios(args):
     if args.scenario:
         return [NAMES[name] for name in args.scenario]
-    scenarios = PLAIN + SECURED * args.secure + [UPGRADE] * bool(args.next)
+    scenarios = PLAIN + SECURED * args.secure + UPGRADES[:1] * bool(args.next)
     part, parts = map(int, args.part.split("/"))
     return random.Random(args.seed).sample(scenarios, len(scenarios))[part::parts]
 
@@ -87,7 +87,7 @@ def main():
         "--keep", type=Path, metavar="FOLDER", help="work here, and keep the record"
     )
     args = parser.parse_args()
-    if UPGRADE in chosen_scenarios(args) and not args.next:
+    if {*UPGRADES} & {*chosen_scenarios(args)} and not args.next:
         parser.error("an upgrade needs --next")
 
     folder = args.keep or Path(tempfile.mkdtemp(prefix="meridian-audit-"))

@@ -1,6 +1,7 @@
 """The runbook's rolling upgrade, between two builds whose formats differ."""
 
 import subprocess
+from collections.abc import Callable
 
 from auditor import HEALTH_TIMEOUT
 from command import Command
@@ -12,15 +13,15 @@ def upgrade(op: Operator) -> dict:
     return op.demo.status().get("upgrade", {})
 
 
-def roll(op: Operator, binary: str, nth: int) -> None:
+def roll(op: Operator, binary: str, nth: int, expect_service: Callable[..., None]) -> None:
     """Restarts one machine of each region on this build."""
     nodes = [op.demo.machines(region)[nth] for region in REGIONS]
     op.demo.install(binary)
     for node in nodes:
         op.fault("stop", node)
-    op.expect_progress(*REGIONS)
+    expect_service(*REGIONS)
     op.heal()
-    op.expect_progress(*REGIONS)
+    expect_service(*REGIONS)
     op.expect(f"{nodes} are ready", 22, lambda: all(map(op.demo.is_ready, nodes)), HEALTH_TIMEOUT)
 
 
@@ -37,17 +38,17 @@ def is_refused(words: list, why: str) -> bool:
     return done.returncode == 1 and why in done.stdout + done.stderr
 
 
-def every_node_is_upgraded_rolled_back_and_upgraded(op: Operator) -> None:
+def upgrade_twice(op: Operator, expect_service: Callable[..., None]) -> None:
     old, new = op.demo.builds
     first, *rest = op.random.sample(range(count := len(op.demo.machines("east"))), count)
     edition = upgrade(op)["edition"]
     for binary, phase in [(new, "ready_to_finish"), (old, "finished"), (new, "ready_to_finish")]:
-        roll(op, binary, first)
+        roll(op, binary, first, expect_service)
         expect_phase(op, "rolling", 2)
         is_early = is_refused(op.demo.command("upgrade", "finish"), "Nothing was changed")
         op.require("an upgrade of some nodes cannot be finished", 24, is_early)
         for nth in rest:
-            roll(op, binary, nth)
+            roll(op, binary, nth, expect_service)
         expect_phase(op, phase, 1)
 
     finish = Command(op, "upgrade", "finish")
@@ -69,4 +70,13 @@ def every_node_is_upgraded_rolled_back_and_upgraded(op: Operator) -> None:
         op.recover()
 
 
-UPGRADE = every_node_is_upgraded_rolled_back_and_upgraded
+def every_node_is_upgraded_rolled_back_and_upgraded(op: Operator) -> None:
+    upgrade_twice(op, op.expect_answers)
+
+
+def an_upgrade_stalls_no_region(op: Operator) -> None:
+    """The same, held to promise 19's bound. A cluster can go through only one of the two."""
+    upgrade_twice(op, op.expect_progress)
+
+
+UPGRADES = [an_upgrade_stalls_no_region, every_node_is_upgraded_rolled_back_and_upgraded]
