@@ -28,3 +28,24 @@ Copies still queue: for up to 270 s on the worst of those links. A source cannot
 ## Cost
 
 After a full window is really lost, the next is half as large. After many losses it starts at 16 KiB, and doubles with each ack.
+
+## Not fixed yet: each source sends its own window
+
+That fix is kept by each source, and a follower has six abroad. With one region's links narrowed to 45% of their load for 20 s, they then carry ten times what was due.
+A tap on the links showed over a thousand rewinds, most with a whole window. In [a patch](../followers-window.patch), which is **not applied,** the follower says how much it will take.
+
+| the window is narrowed | rounds | queued in nodes, MB | carried once widened, MB (59 to 90 due) |
+|---|---|---|---|
+| by each source, as now | 3 | not kept | 577 to 783 |
+| to a second's worth, while records come later than their offers | 7 | 112 to 348 | 471 to 784 |
+| to a second's worth, while the follower keeps rewinding | 1 | 83 | 849 |
+| and each rewind spends three quarters of that | 1 | **30** | **212** |
+
+**A wrong guess:** that a follower would see its records come late. It seldom did, probably because offers wait in the same queue.
+
+The patch made `the_log_goes_on_while_three_backlogs_cross_slow_links` fail, in two seeds of twelve. Three leaders in turn committed nothing. We infer that their folds waited over a second at the gates, and that each successor added more to what it inherited.
+That could happen without the patch too. So in the patch a new leader folds no backlog until it has committed. That has not been shown to mend the test. With both changes,
+`a_congested_region_that_leads_holds_up_no_other` and seed 3 of `one_link_returns_after_a_long_cut` fail. Neither has been traced.
+
+The last row is still three times what is due. Part is no waste, since a region that is behind also copies verdicts. But a new detour carries a second copy of each message, and a rewind still repeats up to a window.
+Each backlog is still folded as far as *some* quorum is ready for it, and those need not be the same quorum.
