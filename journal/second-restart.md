@@ -67,6 +67,8 @@ The merger of several regions has no suspensions, since the other regions regist
 
 Both survivors restarting together still wait. So does one that restarts within a minute of a machine's silent death, or within a failure timeout of C's registration being proposed.
 
+On a machine with thirty runnable threads to a core, a killed member was not suspended within six seconds. Probably the links kept failing: a closed connection counts only if its link was working, and only for two seconds unless the survivors reach each other.
+
 ## Wrong guesses
 
 - We first meant to register C as soon as it was back. With an empty C and a restarted B, that ended the sponsorship while nothing else could commit. A leader now registers B first.

@@ -6,6 +6,7 @@ Other arguments go to `meridian bench`.
 """
 
 import argparse
+import contextlib
 import shutil
 import subprocess
 import sys
@@ -26,7 +27,7 @@ def main() -> int:
     for name in ("old", "new", "workload"):
         parser.add_argument(name, type=Path)
     parser.add_argument("--gap", type=float, default=5, help="seconds between two nodes' stops")
-    parser.add_argument("--setup", type=int, default=20, help="seconds allowed for the import")
+    parser.add_argument("--setup", type=int, default=60, help="seconds allowed for the import")
     args, others = parser.parse_known_args()
     with tempfile.TemporaryDirectory(dir="/var/tmp") as temporary:
         binary, workload, run = (Path(temporary, it) for it in ("meridian", "load.toml", "run"))
@@ -41,7 +42,8 @@ def main() -> int:
         options = ["--dir", run, "--start-at", str(start), "--duration", str(duration)]
         with subprocess.Popen([binary, "bench", workload, *options, *others]) as bench:
             for nth, build in enumerate([args.new, args.old, args.new, args.new]):
-                time.sleep(max(0, start + args.gap * (len(NODES) * nth + 0.9) - time.time()))
+                with contextlib.suppress(subprocess.TimeoutExpired):
+                    return bench.wait(start + args.gap * (len(NODES) * nth + 0.9) - time.time()) or 1
                 install(build, binary)
             cluster = next(run.rglob("cluster.toml"))
             finish = subprocess.run([binary, "--cluster", cluster, "upgrade", "finish"])
