@@ -19,7 +19,7 @@ run() {
 # The seed decides which of the two layouts is the secured one.
 jobs=()
 for part in 0 1 2 3; do
-    run "plain-$part" --seed "$seed" --part "$part/4" --nodes $((seed % 2 ? 6 : 3)) & jobs+=($!)
+    run "plain-$part" --seed "$seed" --part "$part/4" --nodes $((seed % 2 ? 6 : 3)) --cores 2 & jobs+=($!)
     run "secured-$part" --seed "$((seed + 1))" --part "$part/4" --nodes $((seed % 2 ? 3 : 6)) --secure & jobs+=($!)
 done
 verdict=PASSED

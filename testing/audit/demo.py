@@ -51,6 +51,12 @@ class Demo(Cluster):
         self.load()
         self.follow()
 
+    def resize(self, cores: int) -> None:
+        """Restarts every node with the threads of a larger machine. A demo's have one core."""
+        self.ask("fault", "kill", "all")
+        self.file.write_text(self.file.read_text().replace("cores = 1\n", f"cores = {cores}\n"))
+        self.heal()
+
     def follow(self) -> dict:
         """Learns the members from `status`, which it returns, and saves them for the liveness probe."""
         status = self.status()

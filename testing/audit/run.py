@@ -79,6 +79,7 @@ def main():
         default=3,
         help="in a region; of 6, three are only hubs",
     )
+    parser.add_argument("--cores", type=int, help="of a node; with 2, a lone hub has two threads")
     parser.add_argument("--part", default="0/1", metavar="I/N", help="run one Nth of the scenarios")
     parser.add_argument(
         "--scenario", action="append", choices=NAMES, metavar="NAME", help="run only these"
@@ -97,7 +98,11 @@ def main():
     demo, record = Demo(args.binary, folder, args.secure, args.nodes, args.next), Record()
     try:
         demo.start()
-        audit(Operator(demo, record, args.seed), chosen_scenarios(args))
+        op = Operator(demo, record, args.seed)
+        if args.cores:
+            demo.resize(args.cores)
+            op.expect_health()
+        audit(op, chosen_scenarios(args))
     finally:
         demo.kill()
         record.save(folder / "record.jsonl.gz")
