@@ -163,10 +163,11 @@ func TestAFailureOnAPendingValueIsNotBelieved(t *testing.T) {
 }
 
 func TestATransactionRefusesASearchAndEndsWithItsFunction(t *testing.T) {
-	client, _ := scripted(t)
+	client, _ := scripted(t, scriptedAnswer{200, `"count": 3`})
 	var kept *Tx
 	_, err := client.Transact(t.Context(), func(ctx context.Context, tx *Tx) (err error) {
 		kept = tx
+		expect(t, must(client.Count(Unchecked(ctx), Recent(), Query{Text: "fish"})), int64(3))
 		for _, err = range client.Search(ctx, Query{Text: "fish"}, Paging{}) {
 		}
 		return err

@@ -1,6 +1,7 @@
 package meridian
 
-// Tests against a demo cluster. $MERIDIAN_GATEWAYS has the URLs of one region, joined by commas.
+// Tests against a demo cluster in which `eta` is ordered. $MERIDIAN_GATEWAYS has the URLs of its
+// region east, joined by commas.
 
 import (
 	"context"
@@ -70,15 +71,28 @@ func TestListingsAndSnapshotsGiveAllThatWasWritten(t *testing.T) {
 	want := map[string]Values{}
 	for n := range int64(7) {
 		key := fmt.Sprint(own, n)
-		want[key] = Values{"carrier": own, "n": n, "seal": []byte{}}
+		want[key] = Values{"carrier": own, "eta": n, "seal": []byte{}}
 		updates = append(updates, Entity(key).SetAll(want[key]))
 	}
 	written := must(client.WriteMany(ctx, updates, Global))
-	var hits []string
-	for page, err := range client.Search(ctx, Query{Where: Values{"carrier": own}}, Paging{At: Latest(), Limit: 2}) {
-		hits = append(hits, must(page, err).Items...)
+	where := Values{"carrier": AnyOf{own, 1}, "eta": Range{AtLeast: 1, LessThan: 5.5}}
+	query := Query{Where: where, Sort: "eta", Descending: true, Attributes: []string{"eta"}, Count: true}
+	var etas []int64
+	for page, err := range client.Search(ctx, query, Paging{At: Latest(), Limit: 2}) {
+		expect(t, must(page, err).Count, int64(5))
+		for _, key := range page.Items {
+			etas = append(etas, page.Values[key]["eta"].(int64))
+		}
 	}
-	expect(t, slices.Sorted(slices.Values(hits)), slices.Sorted(maps.Keys(want)))
+	expect(t, etas, []int64{5, 4, 3, 2, 1})
+	where = Values{"carrier": own, "eta": Range{GreaterThan: 1, AtMost: 3}}
+	expect(t, must(client.Count(ctx, Recent(), Query{Where: where})), int64(2))
+
+	scanned := map[string]Values{}
+	for page, err := range client.Scan(ctx, own, Paging{Limit: 2}) {
+		maps.Copy(scanned, must(page, err).Entities)
+	}
+	expect(t, scanned, want)
 
 	state, removed := map[string]Values{}, Position(0)
 	for event, err := range client.Watch(ctx, Filter{Prefix: own}, FromSnapshot()) {

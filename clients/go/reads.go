@@ -85,17 +85,17 @@ type Page[T any] struct {
 	Next string
 }
 
-// pageReply is the answer to a listing. It gives its page, and the token of the next.
-type pageReply[P any] interface{ page() (P, string) }
-
 type pageHead struct {
 	Position Position
 	Next     string `json:"next_page"`
 }
 
-func pages[R pageReply[P], P any](ctx context.Context, c *Client, path string, question func() object, paging Paging) iter.Seq2[P, error] {
-	return func(yield func(P, error) bool) {
-		body, token, anchor := paging.At.into(question()), paging.Page, ""
+func (h pageHead) next() string { return h.Next }
+
+// pages yields each answer to a listing. It changes body as it goes.
+func pages[R interface{ next() string }](ctx context.Context, c *Client, path string, body object, paging Paging) iter.Seq2[R, error] {
+	return func(yield func(R, error) bool) {
+		body, token, anchor := paging.At.into(body), paging.Page, ""
 		if paging.Limit != 0 {
 			body["limit"] = paging.Limit
 		}
@@ -104,12 +104,8 @@ func pages[R pageReply[P], P any](ctx context.Context, c *Client, path string, q
 				body["page"] = token
 			}
 			var reply R
-			var page P
-			if err := c.query(ctx, path, body, &anchor, &reply); err != nil {
-				yield(page, err)
-				return
-			}
-			if page, token = reply.page(); !yield(page, nil) || token == "" {
+			err := c.query(ctx, path, body, &anchor, &reply)
+			if token = reply.next(); !yield(reply, err) || err != nil || token == "" {
 				return
 			}
 		}
@@ -141,15 +137,21 @@ type historyReply struct {
 	}
 }
 
-func (r historyReply) page() (Page[Change], string) {
+func (r historyReply) page() Page[Change] {
 	page := Page[Change]{Position: r.Position, Next: r.Next}
 	for _, it := range r.Changes {
 		page.Items = append(page.Items, Change{it.Position, it.Remove, it.write().Set, it.Time, it.Origin, it.Forgotten})
 	}
-	return page, r.Next
+	return page
 }
 
 // History lists an entity's writes, oldest first. An error is the last thing that it yields.
 func (c *Client) History(ctx context.Context, entity string, paging Paging) iter.Seq2[Page[Change], error] {
-	return pages[historyReply](ctx, c, "history", func() object { return object{"entity": entity} }, paging)
+	return func(yield func(Page[Change], error) bool) {
+		for reply, err := range pages[historyReply](ctx, c, "history", object{"entity": entity}, paging) {
+			if !yield(reply.page(), err) {
+				return
+			}
+		}
+	}
 }

@@ -20,9 +20,17 @@ type Tx struct {
 
 type txKey struct{}
 
-func isInTransaction(ctx context.Context) bool {
-	tx, has := ctx.Value(txKey{}).(*Tx)
-	return has && !tx.hasEnded.Load()
+// Unchecked allows a search or a scan inside a transaction's function, though what it finds may change
+// before the commit.
+func Unchecked(ctx context.Context) context.Context { return context.WithValue(ctx, txKey{}, nil) }
+
+// outsideTransaction gives a body that cannot be sent, if ctx is that of a transaction's function.
+func outsideTransaction(ctx context.Context, body object) object {
+	if tx, has := ctx.Value(txKey{}).(*Tx); has && !tx.hasEnded.Load() {
+		return object{"where": invalid("a transaction does not protect a search or a scan, so its hits may have " +
+			"changed by the commit; keep a counter or a list in an entity and read that, or pass Unchecked(ctx)")}
+	}
+	return body
 }
 
 // call runs the function once.

@@ -67,6 +67,8 @@ func encode(part any) (any, error) {
 		return object{"base64": part}, nil
 	case []string:
 		return encodeEach(part)
+	case []any:
+		return encodeEach(part)
 	case []object:
 		return encodeEach(part)
 	case object:

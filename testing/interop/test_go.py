@@ -28,11 +28,13 @@ def test_it_is_formatted_and_vetted() -> None:
         output(go(), "vet", "./...", cwd=module)
 
 
-def test_its_own_tests_pass(demo: Cluster) -> None:
-    env = os.environ | {"MERIDIAN_GATEWAYS": ",".join(demo.gateways("east"))}
+def test_its_own_tests_pass(tmp_path: Path) -> None:
     # The race detector needs a C compiler.
-    env |= {"CGO_ENABLED": "1", "CC": "cc"}
-    assert "SKIP" not in output(go(), "test", "-race", "-v", "-count=1", cwd=CLIENT, env=env)
+    env = os.environ | {"CGO_ENABLED": "1", "CC": "cc"}
+    with Cluster.demo(tmp_path) as demo:
+        demo.run("index", "add", "eta", "--kind", "ordered")
+        env["MERIDIAN_GATEWAYS"] = ",".join(demo.gateways("east"))
+        assert "SKIP" not in output(go(), "test", "-race", "-v", "-count=1", cwd=CLIENT, env=env)
 
 
 def test_the_guide_prints_what_it_says(demo: Cluster, tmp_path: Path) -> None:
