@@ -266,3 +266,26 @@ tests:
         eval_time: 1m
         exp_samples:
           - {labels: '{alertname="MeridianCertificateExpiring", instance="a"}', value: 1}
+
+  - name: the scrape's token expires
+    interval: 1m
+    input_series:
+      - {series: 'up{job="meridian", instance="a"}', values: 1 0x10}
+    promql_expr_test:
+      - <<: *firing
+        eval_time: 5m
+        exp_samples:
+          - {labels: '{alertname="MeridianNodeDown", instance="a"}', value: 1}
+          - {labels: '{alertname="MeridianNoNodeScraped"}', value: 1}
+
+  - name: a store stays damaged, and another has long been refilled
+    interval: 1m
+    input_series:
+      - {series: 'meridian_role_trouble{instance="a", role="kv/0", trouble="damaged"}', values: 1x100}
+      - {series: 'meridian_damaged_disks_total{instance="a", role="kv/0"}', values: 0 1x100}
+      - {series: 'meridian_damaged_disks_total{instance="b", role="kv/0"}', values: 0 1x100}
+    promql_expr_test:
+      - <<: *firing
+        eval_time: 90m
+        exp_samples:
+          - {labels: '{alertname="MeridianDiskDamaged", instance="a"}', value: 1}

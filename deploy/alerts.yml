@@ -11,6 +11,15 @@ groups:
           summary: "{{ $labels.instance }} does not answer."
           runbook: docs/operations/runbook.md#a-node-is-down
 
+      # No other alert can fire then.
+      - alert: MeridianNoNodeScraped
+        expr: max by (job) (up{job="meridian"}) == 0
+        for: 2m
+        labels: {severity: critical}
+        annotations:
+          summary: "No node can be scraped. Either all are down, or the scrape's token has expired."
+          runbook: docs/operations/runbook.md#a-node-is-down
+
       - alert: MeridianNodeRestarting
         expr: changes(process_start_time_seconds{job="meridian"}[30m]) > 3
         labels: {severity: warning}
@@ -148,7 +157,9 @@ groups:
           runbook: docs/operations/runbook.md#a-disk-is-full
 
       - alert: MeridianDiskDamaged
-        expr: increase(meridian_damaged_disks_total[1h]) > 0
+        expr: |
+          increase(meridian_damaged_disks_total[1h]) > 0
+            or max without (trouble) (meridian_role_trouble{trouble="damaged"})
         labels: {severity: warning}
         annotations:
           summary: "{{ $labels.role }} on {{ $labels.instance }} found its files damaged, and started empty or stopped."

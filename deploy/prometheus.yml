@@ -1,4 +1,4 @@
-# Scrapes every node of a secured cluster. Make the token with: meridian token prometheus --monitor
+# Scrapes every node of a secured cluster. Make the token with: meridian token prometheus --monitor --valid 365d
 rule_files: [alerts.yml]
 
 scrape_configs:

@@ -1,5 +1,6 @@
 """The metrics, the files in deploy/, and completions, each checked by the program that reads it."""
 
+import json
 import re
 import signal
 import subprocess
@@ -76,6 +77,16 @@ def test_each_alert_fires_when_it_should_and_only_then():
     run_promtool("test", "rules", "alerts.test.yml")
     tested = re.findall(r'alertname="(\w+)"', (DEPLOY / "alerts.test.yml").read_text())
     assert set(tested) == {rule["alert"] for rule in GROUP["rules"] if "alert" in rule}
+
+
+def test_the_dashboard_has_valid_queries_of_real_metrics(scrape, tmp_path):
+    panels = json.loads((DEPLOY / "grafana.json").read_text())["panels"]
+    queries = [target["expr"] for panel in panels for target in panel["targets"]]
+    named = set(re.findall(r"meridian_\w+", " ".join(queries)))
+    assert named and named <= set(re.findall(r"^\w+", scrape, re.MULTILINE))
+    rules = [{"record": f"panel{nth}", "expr": query} for nth, query in enumerate(queries)]
+    (tmp_path / "rules.yml").write_text(yaml.dump({"groups": [{"name": "all", "rules": rules}]}))
+    run_promtool("check", "rules", tmp_path / "rules.yml")
 
 
 def test_the_alerts_name_real_metrics_and_real_entries_of_the_runbook(scrape):
