@@ -40,13 +40,17 @@ class Postgres(Process):
         key = self.folder / "server.pem"
         authority.issue_cert("127.0.0.1").private_key_and_cert_chain_pem.write_to_path(key)
         key.chmod(0o600)
-        for path in (self.folder, key) if user else ():
+        self.client_pem = self.folder / "client.pem"
+        client = authority.issue_cert("meridian", common_name="meridian")
+        client.private_key_and_cert_chain_pem.write_to_path(self.client_pem)
+        for path in (self.folder, key, self.authority) if user else ():
             shutil.chown(path, **user)
         programs, data = postgres_programs(), self.folder / "data"
         initdb = [programs / "initdb", data, "-Umeridian", "-Atrust", "-EUTF8", "--no-locale", "-N"]
         subprocess.run(initdb, check=True, cwd=self.folder, stdout=subprocess.DEVNULL, **user)
         command = [programs / "postgres", "-D", data, "-h127.0.0.1", f"-p{self.port.number}", "-l"]
         command += ["--unix_socket_directories=", f"--ssl_cert_file={key}", f"--ssl_key_file={key}"]
+        command += [f"--ssl_ca_file={self.authority}"]
         super().__init__(command, self.folder / "postgres.log", cwd=self.folder, **user)
         self.url = f"postgres://meridian@127.0.0.1:{self.port.number}/postgres"
 
@@ -62,13 +66,16 @@ class Postgres(Process):
         eventually("PostgreSQL is up", is_up)
         return self
 
-    def kill(self):
+    def freeze(self, for_children: int = signal.SIGSTOP) -> None:
         """Each of its children is in a group of its own."""
         self.signal(signal.SIGSTOP)
         children = subprocess.run(["pgrep", "-P", str(self.child.pid)], capture_output=True)
         for pid in children.stdout.split():
             with suppress(ProcessLookupError):
-                os.kill(int(pid), signal.SIGKILL)
+                os.kill(int(pid), for_children)
+
+    def kill(self):
+        self.freeze(signal.SIGKILL)
         super().kill()
 
     def connect(self, url=None):

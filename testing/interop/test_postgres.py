@@ -4,6 +4,7 @@ The stores' contract suite runs on them too, in `crates/stores/tests/postgres`.
 """
 
 import base64
+import copy
 import json
 import random
 import shutil
@@ -385,3 +386,33 @@ def test_it_checks_the_servers_certificate_and_whose_tables_they_are(tables, sta
     stack.enter_context(twin).until_logged("kept by sql-0 of this cluster")
     assert stack.enter_context(careless).child.wait(60) == 1
     assert careless.logged("PGPASSWORD") and not careless.logged("hunter2")
+
+
+def test_a_url_may_name_certificates_as_for_psql(tables, stack, tmp_path):
+    server, pem = tables.postgres, tables.postgres.client_pem
+    roots = str(server.authority).replace("/", "%2F")
+    url = f"{tables.url}?sslmode=verify-full&sslrootcert={roots}&sslcert={pem}&sslkey={pem}"
+    small = Small(tmp_path, stack, url).found().grow()
+    assert tables.at(small.client().write(update("a").set(n=1))) == {"a": {"n": 1}}
+    assert tables.query("SELECT 1 FROM pg_stat_ssl WHERE client_dn LIKE '%CN=meridian'")
+
+    misnamed = small.add("misnamed", roles=["kv/0"], postgres=url.replace("127.0.0.1", "localhost"))
+    plain = small.add("plain", roles=["kv/0"], postgres=url.replace("verify-full", "prefer"))
+    small.describe(small.nodes)
+    stack.enter_context(misnamed).until_logged("not valid for name")
+    assert stack.enter_context(plain).child.wait(60) == 1 and plain.logged("sslmode=verify-full")
+
+
+def test_a_frozen_server_is_left_for_the_next_in_the_url(tables, stack, tmp_path):
+    first = stack.enter_context(Postgres())
+    with first.connect() as connection:
+        connection.execute(f"CREATE DATABASE {tables.url.rpartition('/')[2]}")
+    url = tables.url.replace("@", f"@127.0.0.1:{first.port.number},") + "?connect_timeout=3"
+    old = copy.copy(tables)
+    old.url = tables.url.replace(f":{tables.postgres.port.number}/", f":{first.port.number}/")
+    client = Small(tmp_path, stack, url).found().grow().client()
+    assert old.at(client.write(update("a").set(n=1))) == {"a": {"n": 1}}
+    stack.callback(first.signal, signal.SIGCONT)
+    stack.callback(first.freeze, signal.SIGCONT)
+    first.freeze()
+    assert tables.at(client.write(update("b").set(n=2))) == {"a": {"n": 1}, "b": {"n": 2}}

@@ -3,26 +3,22 @@
 
 use std::collections::BTreeMap;
 use std::pin::Pin;
-use std::sync::LazyLock;
-use std::time::Duration;
+use std::sync::{Arc, LazyLock};
 
+use anyhow::anyhow;
 use futures_util::TryStreamExt;
 use tokio::runtime::{Builder, Runtime};
 use tokio::task::AbortHandle;
-use tokio_postgres::config::SslMode;
 use tokio_postgres::types::ToSql;
-use tokio_postgres::{Client, Config, NoTls, Row, RowStream, Statement};
-use tokio_postgres_rustls::MakeRustlsConnect;
+use tokio_postgres::{Client, Row, RowStream, Statement};
 
+use super::address::PgHost;
 use crate::{Result, StoreError};
-
-/// How long a server may be silent before the connection is dropped, unless the URL sets a timeout.
-const TIMEOUT: Duration = Duration::from_secs(20);
 
 /// The URL's own options override these. A statement is planned once, perhaps while the table is
 /// empty, so it must use the indexes whatever the statistics say. Some statements read a whole
 /// shard, so none has a time limit.
-const OPTIONS: &str = "-c search_path=meridian -c client_min_messages=warning -c jit=off \
+pub(super) const OPTIONS: &str = "-c search_path=meridian -c client_min_messages=warning -c jit=off \
     -c statement_timeout=0 \
     -c enable_seqscan=off -c enable_hashjoin=off -c enable_mergejoin=off -c enable_bitmapscan=off";
 
@@ -46,58 +42,57 @@ pub(crate) type Params<'a> = &'a [&'a (dyn ToSql + Sync)];
 /// Dropping it closes the socket, which rolls back whatever was not committed.
 pub(crate) struct PgConnection {
     client: Client,
+    host: Arc<PgHost>,
     socket: AbortHandle,
     prepared: BTreeMap<&'static str, Statement>,
 }
 
 /// A stream of rows, with backpressure on the server.
-pub(crate) struct PgRows(Pin<Box<RowStream>>);
+pub(crate) struct PgRows(Pin<Box<RowStream>>, Arc<PgHost>);
 
 impl PgConnection {
-    pub(crate) fn open(config: &Config) -> Result<Self> {
-        let mut config = config.clone();
-        config.options(format!("{OPTIONS} {}", config.get_options().unwrap_or_default()));
-        config.connect_timeout(config.get_connect_timeout().copied().unwrap_or(TIMEOUT));
-        config.tcp_user_timeout(config.get_tcp_user_timeout().copied().unwrap_or(TIMEOUT));
-        config.keepalives_idle(config.get_keepalives_idle().min(TIMEOUT));
-        let (client, socket) = if config.get_ssl_mode() == SslMode::Require {
-            let (tls, _) = MakeRustlsConnect::with_native_certs().map_err(|why| {
-                StoreError::Unreachable(format!("no certificate is trusted: {why:?}"))
-            })?;
-            let (client, socket) = wait(config.connect(tls))?;
-            (client, RUNTIME.spawn(socket).abort_handle())
-        } else {
-            let (client, socket) = wait(config.connect(NoTls))?;
-            (client, RUNTIME.spawn(socket).abort_handle())
-        };
-        let connection = Self { client, socket, prepared: BTreeMap::new() };
-        connection.run(SETTINGS)?;
-        Ok(connection)
+    /// Connects to the first of the hosts that will have it.
+    pub(super) fn open(hosts: &[Arc<PgHost>]) -> Result<Self> {
+        let mut failures = Vec::new();
+        for host in hosts.iter().cloned() {
+            match block_on(host.connect()) {
+                Ok((client, socket)) => {
+                    let connection = Self { client, host, socket, prepared: BTreeMap::new() };
+                    connection.run(SETTINGS)?;
+                    return Ok(connection);
+                }
+                Err(error) => failures.push(format!("{error:#}")),
+            }
+        }
+        Err(unreachable(anyhow!(failures.join("; "))))
     }
 
     pub(crate) fn run(&self, statements: &str) -> Result<()> {
-        wait(self.client.batch_execute(statements))
+        wait(&self.host, self.client.batch_execute(statements))
     }
 
     /// Returns the number of rows changed.
     pub(crate) fn execute(&mut self, sql: &'static str, params: Params<'_>) -> Result<u64> {
         let statement = self.prepare(sql)?;
-        wait(self.client.execute(&statement, params))
+        wait(&self.host, self.client.execute(&statement, params))
     }
 
     pub(crate) fn query(&mut self, sql: &'static str, params: Params<'_>) -> Result<PgRows> {
         let statement = self.prepare(sql)?;
-        Ok(PgRows(Box::pin(wait(self.client.query_raw(&statement, params.iter().copied()))?)))
+        Ok(PgRows(
+            Box::pin(wait(&self.host, self.client.query_raw(&statement, params.iter().copied()))?),
+            Arc::clone(&self.host),
+        ))
     }
 
     pub(crate) fn row(&mut self, sql: &'static str, params: Params<'_>) -> Result<Option<Row>> {
         let statement = self.prepare(sql)?;
-        wait(self.client.query_opt(&statement, params))
+        wait(&self.host, self.client.query_opt(&statement, params))
     }
 
     fn prepare(&mut self, sql: &'static str) -> Result<Statement> {
         if !self.prepared.contains_key(sql) {
-            self.prepared.insert(sql, wait(self.client.prepare(sql))?);
+            self.prepared.insert(sql, wait(&self.host, self.client.prepare(sql))?);
         }
         Ok(self.prepared[sql].clone())
     }
@@ -113,16 +108,29 @@ impl Iterator for PgRows {
     type Item = Result<Row>;
 
     fn next(&mut self) -> Option<Self::Item> {
-        wait(self.0.try_next()).transpose()
+        wait(&self.1, self.0.try_next()).transpose()
     }
 }
 
-/// Blocks any thread, whether or not it belongs to a runtime.
-fn wait<T>(request: impl Future<Output = Result<T, tokio_postgres::Error>>) -> Result<T> {
-    let _inside = RUNTIME.enter();
-    futures_executor::block_on(request).map_err(unreachable)
+fn wait<T>(
+    host: &PgHost,
+    request: impl Future<Output = Result<T, tokio_postgres::Error>>,
+) -> Result<T> {
+    block_on(async {
+        tokio::select! {
+            biased;
+            answer = request => answer.map_err(unreachable),
+            why = host.frozen() => Err(unreachable(why)),
+        }
+    })
 }
 
-pub(crate) fn unreachable(error: tokio_postgres::Error) -> StoreError {
-    StoreError::Unreachable(format!("PostgreSQL: {:#}", anyhow::Error::from(error)))
+/// Blocks any thread, whether or not it belongs to a runtime.
+fn block_on<T>(future: impl Future<Output = T>) -> T {
+    let _inside = RUNTIME.enter();
+    futures_executor::block_on(future)
+}
+
+pub(crate) fn unreachable(error: impl Into<anyhow::Error>) -> StoreError {
+    StoreError::Unreachable(format!("PostgreSQL: {:#}", error.into()))
 }

@@ -15,6 +15,7 @@
 //!   If anybody else writes to those, a trigger revokes every token, so the copy is opened again.
 //! - A get or a scan verifies the ranges of rows that it has used, so it notices a lost one.
 
+mod address;
 mod connection;
 mod durability;
 mod ranges;
@@ -29,16 +30,16 @@ use std::sync::{Arc, Mutex};
 use anyhow::{Context, Result, ensure};
 use meridian_model::{Cluster, ClusterId, Format, FormatRegistry, Peer, Shard, StoreKind, codec};
 use meridian_protocol::BootId;
-use tokio_postgres::Config;
 
-use self::connection::PgConnection;
+use self::address::{PgHost, PgUrl};
+use self::connection::{OPTIONS, PgConnection};
 use self::ranges::RangeChecksums;
 use crate::{Store, StoreError, StoreSpec};
 
 /// Where one copy is kept, and which node owns it. Creating this sends no request.
 #[derive(Clone)]
 pub struct PgShard {
-    database: Config,
+    database: Vec<Arc<PgHost>>,
     cluster: ClusterId,
     node: String,
     shard: Shard,
@@ -54,15 +55,16 @@ impl PgShard {
             return Ok(None);
         };
         let node = cluster.nodes()[host].name.clone();
-        let database = url.parse().with_context(|| format!("{node}'s `postgres` is malformed"));
-        let mut database: Config = database?;
+        let malformed = || format!("{node}'s `postgres` is malformed");
+        let mut url = PgUrl::parse(url).with_context(malformed)?;
         ensure!(
-            database.get_password().is_none(),
+            url.config.get_password().is_none(),
             "the cluster file is no secret: give {node} its database's password in PGPASSWORD"
         );
         if let Ok(password) = std::env::var("PGPASSWORD") {
-            database.password(password);
+            url.config.password(password);
         }
+        let database = url.hosts(OPTIONS).with_context(malformed)?;
         let shards = cluster.file().shards.of(StoreKind::Kv);
         Ok(Some(Self { database, cluster: cluster.id(), node, shard, shards }))
     }
