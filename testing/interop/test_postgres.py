@@ -404,9 +404,11 @@ def test_a_url_may_name_certificates_as_for_psql(tables, stack, tmp_path):
 
 
 def test_a_frozen_server_is_left_for_the_next_in_the_url(tables, stack, tmp_path):
-    first = stack.enter_context(Postgres())
+    first, name = stack.enter_context(Postgres()), tables.url.rpartition("/")[2]
     with first.connect() as connection:
-        connection.execute(f"CREATE DATABASE {tables.url.rpartition('/')[2]}")
+        connection.execute(f"CREATE DATABASE {name}")
+    second = stack.enter_context(tables.postgres.connect())
+    second.execute(f"ALTER DATABASE {name} ALLOW_CONNECTIONS false")
     url = tables.url.replace("@", f"@127.0.0.1:{first.port.number},") + "?connect_timeout=3"
     old = copy.copy(tables)
     old.url = tables.url.replace(f":{tables.postgres.port.number}/", f":{first.port.number}/")
@@ -415,4 +417,5 @@ def test_a_frozen_server_is_left_for_the_next_in_the_url(tables, stack, tmp_path
     stack.callback(first.signal, signal.SIGCONT)
     stack.callback(first.freeze, signal.SIGCONT)
     first.freeze()
+    second.execute(f"ALTER DATABASE {name} ALLOW_CONNECTIONS true")
     assert tables.at(client.write(update("b").set(n=2))) == {"a": {"n": 1}, "b": {"n": 2}}

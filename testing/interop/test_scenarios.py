@@ -16,7 +16,7 @@ import pytest
 from meridian import update
 
 from faulty_gateway import Call, CutShort, FaultyGateway, Meddle
-from harness import BINARY, PATIENCE, Cluster, Port, settled
+from harness import BINARY, PATIENCE, Cluster, Port, eventually, settled
 from tools import go
 
 DRIVERS = Path(__file__).parent / "drivers"
@@ -145,6 +145,11 @@ class Script:
         return next(self.first, self.then)(call)
 
 
+def only_after(script: Script) -> Meddle:
+    """For another region, to which a client could otherwise go first, if its own were slow."""
+    return lambda call: call.forward() if script.calls else None
+
+
 def failure(call: Callable[[], Any], script: Script | None = None) -> str:
     """A call's error. With a script, it is made again if it was refused before it got that far."""
     for _ in range(int(PATIENCE / BRIEFLY)):
@@ -183,7 +188,7 @@ def test_a_write_in_doubt_stays_unknown_and_in_its_region(
     scene: Scene, own: str, later: str
 ) -> None:
     east = Script(lose_answer, then=lambda call: call.error(later))
-    client = scene.client(scene.faulty(write=east), scene.direct("west-1"))
+    client = scene.client(scene.faulty(write=east), scene.faulty("west-1", other=only_after(east)))
     assert failure(lambda: client.write(own, BRIEFLY, n=1), east) == "unknown"
     east.then = forward
     assert {client.do("settle"): 1} == scene.history(own)
@@ -198,16 +203,24 @@ def test_a_copy_that_arrives_after_later_writes_has_no_effect(scene: Scene, own:
 
 
 def test_a_transaction_in_doubt_is_settled_in_another_region(scene: Scene, own: str) -> None:
-    client = scene.client(scene.faulty(transact=lose_answer), scene.direct("central-1"))
+    east = Script(then=lose_answer)
+    central = scene.faulty("central-1", other=only_after(east))
+    client = scene.client(scene.faulty(transact=east), central)
     client.transact(["add", own, "n", 1])
     assert [*scene.history(own).values()] == [1]
 
 
 def test_refusals_alone_leave_no_doubt(scene: Scene, own: str) -> None:
-    script = Script(refuse, lambda call: call.error("overloaded", retry_after_ms=200_000))
+    """A refusal that comes too late to hear rightly leaves doubt, so another write is tried."""
+    script = Script(refuse, then=lambda call: call.error("overloaded", retry_after_ms=200_000))
     client = scene.client(scene.faulty(write=script))
-    assert failure(lambda: client.write(own, n=1)) == "refused"
-    assert (len(script.calls), scene.history(own)) == (2, {})
+
+    def is_refused() -> bool:
+        script.first, script.calls = iter([refuse]), []
+        return (failure(lambda: client.write(own, n=1)), len(script.calls)) == ("refused", 2)
+
+    eventually("a write ends as refused", is_refused)
+    assert scene.history(own) == {}
 
 
 def test_a_stale_stamp_is_replaced(scene: Scene, own: str) -> None:
@@ -222,8 +235,10 @@ def test_the_stream_settles_an_id_that_was_forgotten(scene: Scene, own: str, fau
     client = scene.client(scene.faulty(write=script))
     assert failure(lambda: client.write(own, n=1)) == "unknown"
     assert failure(lambda: client.do("settle")) == "too_old"
-    found, history = client.do("find_in_stream"), [*scene.history(own)]
-    assert found == ([None] if fault is lose_call else [history[1]])
+    expected = [None]
+    if fault is lose_answer:
+        expected = eventually("the first send has run", lambda: [*scene.history(own)][1:])
+    assert client.do("find_in_stream") == expected
 
 
 def test_calls_leave_gateways_that_are_down_or_silent(scene: Scene, own: str) -> None:
@@ -289,13 +304,8 @@ def test_a_transaction_that_fails_writes_nothing(scene: Scene, own: str) -> None
 
 @pytest.mark.parametrize("step", [["increment"], ["get"], ["expect", 5]], ids=lambda it: it[0])
 def test_a_run_that_read_a_stale_value_is_run_again(scene: Scene, own: str, step: list) -> None:
-    def overtake(call: Call) -> bytes:
-        stale = call.forward()
-        scene.set(own, n=5)
-        return stale
-
-    client = scene.client(scene.faulty(read=Script(overtake)))
-    assert client.transact([step[0], own, "n", *step[1:]]) == {"seen": [5], "runs": 2}
+    steps = ["get", own, "n"], ["overtake", own, "n", 5], [step[0], own, "n", *step[1:]]
+    assert scene.client().transact(*steps) == {"seen": [5, 5], "runs": 2}
 
 
 @pytest.mark.parametrize("pipelined", [False, True], ids=["turns", "chains"])

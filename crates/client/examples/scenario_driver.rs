@@ -20,11 +20,12 @@ async fn main() {
     let mut regions = std::env::args().skip(1);
     let home = Config::new(regions.next().expect("name a gateway").split(','));
     let client = Client::new(regions.fold(home, |config, it| config.or_region(it.split(','))));
-    let mut unknown = None;
+    let mut unknown: Option<PreparedRequest> = None;
     let next_line = || tokio::task::spawn_blocking(|| std::io::stdin().lines().next());
     while let Ok(Some(Ok(line))) = next_line().await {
         let order: Json = line.parse().expect("an order is JSON");
         let timeout = Duration::from_secs_f64(order["timeout"].as_f64().expect("a timeout"));
+        unknown = unknown.map(|it| it.with_timeout(timeout));
         let answer = match run(client.with_timeout(timeout), order, &mut unknown).await {
             Ok(result) => json!({"ok": result}),
             Err(Error::Unknown { prepared, .. }) => {
@@ -96,8 +97,10 @@ async fn watch(client: &Client, order: &Json) -> Result<Json, Error> {
 }
 
 async fn transact(client: Client, order: Json) -> Result<Json, Error> {
-    let is_pipelined = order["pipelined"] == true;
-    let body = async move |attempt: &mut Attempt| steps(attempt, order["steps"].clone()).await;
+    let (is_pipelined, outside) = (order["pipelined"] == true, client.clone());
+    let body = async move |attempt: &mut Attempt| {
+        steps(outside.clone(), attempt, order["steps"].clone()).await
+    };
     let done = match is_pipelined {
         true => client.transact_pipelined(body).await?,
         false => client.transact(body).await?,
@@ -105,7 +108,7 @@ async fn transact(client: Client, order: Json) -> Result<Json, Error> {
     Ok(json!({"seen": done.value, "runs": done.attempts}))
 }
 
-async fn steps(attempt: &mut Attempt, steps: Json) -> Result<Vec<Json>, Error> {
+async fn steps(client: Client, attempt: &mut Attempt, steps: Json) -> Result<Vec<Json>, Error> {
     let mut seen = Vec::new();
     for step in list(&steps) {
         let [kind, key, name, third, fourth] = [0, 1, 2, 3, 4].map(|at| text(&step[at]));
@@ -119,6 +122,8 @@ async fn steps(attempt: &mut Attempt, steps: Json) -> Result<Vec<Json>, Error> {
                 }
                 seen.push(found);
             }
+            "overtake" if seen.contains(&step[3]) => {}
+            "overtake" => client.write(update(key).set(name, operand(&step[3]))).await.map(drop)?,
             "set" => attempt.write(update(key).set(name, operand(&step[3]))),
             "add" => attempt.write(update(key).add(name, operand(&step[3]))),
             "copy" => attempt.write(update(key).copy(name, Field::new(third, fourth))),

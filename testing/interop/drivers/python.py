@@ -28,7 +28,7 @@ def plain(write: Json) -> meridian.Update:
     return update(write["entity"]).set({name: decode(it) for name, it in write["set"].items()})
 
 
-def run_steps(attempt: Attempt, steps: list[list[Any]]) -> list[Any]:
+def run_steps(client: Client, attempt: Attempt, steps: list[list[Any]]) -> list[Any]:
     seen = []
     for step in steps:
         if step[0] in ("get", "increment", "expect"):
@@ -38,6 +38,8 @@ def run_steps(attempt: Attempt, steps: list[list[Any]]) -> list[Any]:
                 attempt.write(update(key).set({name: (seen[-1] or 0) + 1}))
             case "expect", _, _, value if value != seen[-1]:
                 raise Aborted
+            case "overtake", key, name, value if value not in seen:
+                client.write(update(key).set({name: value}))
             case "set", key, name, value:
                 attempt.write(update(key).set({name: decode(value)}))
             case "add", key, name, amount:
@@ -72,7 +74,7 @@ def run(client: Client, order: Json, unknown: Any) -> Any:
             return [it if isinstance(it, int) else None for it in results]
         case "transact":
             steps, pipelined = order["steps"], order["pipelined"]
-            done = client.transact(lambda it: run_steps(it, steps), pipelined=pipelined)
+            done = client.transact(lambda it: run_steps(client, it, steps), pipelined=pipelined)
             return {"seen": done.value, "runs": done.attempts}
         case "settle":
             result = client.settle(unknown)

@@ -7,6 +7,7 @@ import (
 	"encoding/json"
 	"errors"
 	"os"
+	"slices"
 	"strconv"
 	"strings"
 	"time"
@@ -129,15 +130,15 @@ func (d *driver) transact(ctx context.Context, it order) (any, error) {
 	}
 	var seen []any
 	runs := 0
-	_, err := d.Transact(ctx, func(_ context.Context, tx *meridian.Tx) (err error) {
+	_, err := d.Transact(ctx, func(ctx context.Context, tx *meridian.Tx) (err error) {
 		runs++
-		seen, err = runSteps(tx, it.Steps)
+		seen, err = d.runSteps(ctx, tx, it.Steps)
 		return err
 	}, options...)
 	return map[string]any{"seen": seen, "runs": runs}, err
 }
 
-func runSteps(tx *meridian.Tx, steps [][5]any) ([]any, error) {
+func (d *driver) runSteps(ctx context.Context, tx *meridian.Tx, steps [][5]any) ([]any, error) {
 	seen := []any{}
 	for _, step := range steps {
 		text := func(at int) string { it, _ := step[at].(string); return it }
@@ -153,6 +154,10 @@ func runSteps(tx *meridian.Tx, steps [][5]any) ([]any, error) {
 				return nil, errAborted
 			}
 			seen = append(seen, encode(found))
+		case "overtake":
+			if value := decode(step[3]); !slices.Contains(seen, value) {
+				must(d.Write(ctx, meridian.Entity(key).Set(name, value)))
+			}
 		case "set":
 			tx.Write(meridian.Entity(key).Set(name, decode(step[3])))
 		case "add":
