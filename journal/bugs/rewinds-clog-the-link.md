@@ -44,7 +44,7 @@ A tap on the links showed over a thousand rewinds, most with a whole window. In 
 **A wrong guess:** that a follower would see its records come late. It seldom did, probably because offers wait in the same queue.
 
 The patch made `the_log_goes_on_while_three_backlogs_cross_slow_links` fail, in two seeds of twelve. Three leaders in turn committed nothing. We infer that their folds waited over a second at the gates, and that each successor added more to what it inherited.
-That could happen without the patch too. So in the patch a new leader folds no backlog until it has committed. That has not been shown to mend the test. With both changes,
+That could happen without the patch too. So in the patch a new leader folds no backlog until it has committed. The test's three seeds then pass. But with both changes,
 `a_congested_region_that_leads_holds_up_no_other` and seed 3 of `one_link_returns_after_a_long_cut` fail. Neither has been traced.
 
 The last row is still three times what is due. Part is no waste, since a region that is behind also copies verdicts. But a new detour carries a second copy of each message, and a rewind still repeats up to a window.
