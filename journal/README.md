@@ -44,17 +44,27 @@ Triples are east / central / west, in ms. The least that physics allows a commit
 ## Failing over, cores, and changing a cluster
 - [faster-failover](faster-failover.md): closed connections, and a timeout that follows a peer's pace.
 - [dialling-and-stopping](dialling-and-stopping.md): names that hang, addresses that are silent, and a stop that drains.
-- [reported-capacity](reported-capacity.md): one allocator in place of twelve controllers. *Built, measured and taken out again.*
+- [reported-capacity](reported-capacity.md): one allocator in place of twelve controllers. *Two forms failed on real processes before the third.*
 - [a-hub-in-stages](a-hub-in-stages.md): a hub certifies and reads old records away from the thread that votes.
 - [flat-transactions](flat-transactions.md): transactions are certified where they lie.
-- [window-weight](window-weight.md): a conflict window of any size. *Not kept.*
+- [window-weight](window-weight.md): a conflict window that keeps its ten seconds at the peak.
 - [unpack-once](unpack-once.md): a batch is unpacked once, and its format stays.
 - [live-views](live-views.md): a whole read passes over removed attributes.
 - [live-change](live-change.md): where the configuration is decided, and how roles move.
 - [backup-and-restore](backup-and-restore.md), [retention](retention.md), [import-and-export](import-and-export.md): a user's own data.
 - [check-of-changes-and-copies](check-of-changes-and-copies.md): the independent check of all that.
+- [idle-watches](idle-watches.md): watches wait on one read of the stream's tail.
+- [the-tail-on-one-machine](the-tail-on-one-machine.md): at three tenths of the peak, the tail is the wait for a core.
+- [shard-sets](shard-sets.md): shards and indexes change by building a new set beside the old.
+- [second-restart](second-restart.md): a dead member is suspended, so that the other two can restart.
+- [rolling-upgrades](rolling-upgrades.md): the cluster names the formats that are written.
+
+## Hot entities, queries and clients
+- [chains](chains.md): many commits in each turn, checked by value.
+- [a-go-client](a-go-client.md): its transport, the shared scenarios, and choices for standard tools.
 
 ## Results
+- [many-machines-again](many-machines-again.md): returns and a repair at the whole peak, on 108 machines.
 - [baseline](baseline.md): the first whole version, and later ones measured against it.
 - [small-machines](small-machines.md): the smallest cluster, on nine crowded VMs.
 - [at-scale](at-scale.md): runs on separate machines, at growing sizes.

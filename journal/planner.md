@@ -64,3 +64,15 @@ These are the planner's own figures, not measurements:
 So `bench --nodes 11` at a tenth of the peak is another cluster than it was, and its figures from before and after are not of like layouts.
 
 **What we got wrong.** A demo planned itself afresh when it resumed, so an old folder of six nodes a region no longer opened. An independent review found that. **What is weak:** a light load gets one stripe, which can never be split; and threads still follow a node's cores, not its load.
+
+## What that gained, together with flat transactions and lazy screens
+
+953ad49e against ef90d812, on 32 cores: `peak.toml` for 20 s, three alternating runs, with no breach.
+
+| scale; nodes in a region | cores before | after | east's cold p99 before, ms | after |
+|---|---|---|---|---|
+| 0.1; 3 | 12.3, 11.5, 10.6 | 10.9, 11.5, 10.6 | 65, 86, 56 | 56, 58, 55 |
+| 0.1; 11 | 18.3, 18.3, 17.8 | 12.1, 12.2, 12.1 | 115, 102, 67 | 57, 63, 57 |
+| 0.3; 3 | 18.4, 18.4, 18.0 | 18.2, 17.7, 17.8 | 127, 226, 241 | 274, 312, 315 |
+
+With eleven nodes, the largest grew from 451 to 737 MiB. [The last row's tail](the-tail-on-one-machine.md) depends on the machine's shared disk.
