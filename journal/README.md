@@ -53,6 +53,9 @@ Triples are east / central / west, in ms. The least that physics allows a commit
 - [live-change](live-change.md): where the configuration is decided, and how roles move.
 - [backup-and-restore](backup-and-restore.md), [retention](retention.md), [import-and-export](import-and-export.md): a user's own data.
 - [check-of-changes-and-copies](check-of-changes-and-copies.md): the independent check of all that.
+- [rejoin-from-a-checkpoint](rejoin-from-a-checkpoint.md): a hub that was long away skips the verdicts that it missed.
+- [index-flush](index-flush.md): the index flushes beside its applies.
+- [cheaper-writes](cheaper-writes.md): where a write's cores go, and why the log has no symbol tables.
 - [idle-watches](idle-watches.md): watches wait on one read of the stream's tail.
 - [the-tail-on-one-machine](the-tail-on-one-machine.md): at three tenths of the peak, the tail is the wait for a core.
 - [shard-sets](shard-sets.md): shards and indexes change by building a new set beside the old.
@@ -61,6 +64,8 @@ Triples are east / central / west, in ms. The least that physics allows a commit
 
 ## Hot entities, queries and clients
 - [chains](chains.md): many commits in each turn, checked by value.
+- [ordered-attributes](ordered-attributes.md): ranges, sorting and counts.
+- [searches-in-transactions](searches-in-transactions.md): how a search could be certified. *Not built.*
 - [a-go-client](a-go-client.md): its transport, the shared scenarios, and choices for standard tools.
 
 ## Results

@@ -22,3 +22,8 @@ So no answer was checked, and the following comes from the nodes' own counters.
 - **No return began a storm.** The merger changed leader six times in eight minutes, twice for a fault. Our script was late, so the hub's pause lasted 5 s and not 30.
 - **A hub's ordering thread was still about half busy,** and its certifier a fifth. Two fifths of the first is the kernel's, in sends and wake-ups.
 - **The destroyed worker was made good in 340 s,** with no operator. Its stripes had moved within 76 s. Seeding two key-value copies of 4 GB took the rest, the last 90 s of it with no load.
+
+## The second try, on f24af123
+
+It asks the same, with `--pipelined`, and two things more. Do chains commit 88% of hot transactions within a second, where a hand-off crosses real links?
+And with `cut.toml`, how long after the heal does west decide transactions again? The cluster is planned for that cut, so it has 33 workers in each region, as when the storm was seen.

@@ -50,3 +50,8 @@ By that count, ten million entities and a day's 4,000 objects take over two mill
 
 From seed 490000000, retentions are of seconds and bases are renewed every second, among all the usual faults, and then every key-value store and index is wiped.
 Its first 60 runs found [a wrong answer](bugs/forgotten-time-reads-the-present.md). After the fix, 400 passed.
+
+## An hour of overwrites
+
+`measure_archive.py BINARY retention`, once, with a development build on a busy machine. In each ten minutes, the node's folder was at most 190, 189, 203, 196, 202 and 192 MiB.
+The archive stayed near 17 MiB and the stream near 46. The key-value store's compactions make the rest rise and fall.
