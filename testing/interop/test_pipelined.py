@@ -11,8 +11,11 @@ from meridian import (
     AsyncClient,
     Attempt,
     Client,
+    Declined,
     DeclinedError,
+    Expired,
     Invalid,
+    Unknown,
     update,
     when,
 )
@@ -21,14 +24,18 @@ from harness import Cluster
 from servers import Proxy
 
 
-def run_after(demo: Cluster, key: str, left: float, end: Callable[[Attempt, Any], Any]) -> str:
+def run_after(
+    demo: Cluster, key: str, left: float, end: Callable[[Attempt, Any], Any], is_lost: bool = False
+) -> str:
     """`n` is 1, and the first run is told that 2 is pending. Its predecessor then leaves `left`.
 
-    Gives what each run saw, and the result.
+    Gives what each run saw, and the result. If the verdict `is_lost`, that is how it is settled.
     """
 
     def meddle(request: Any, forward: Callable[[], Any]) -> Any:
         status, headers, body = forward()
+        if request.path == "/v1/transact" and "outcome" in json.loads(body) and losses:
+            return losses.pop(0)
         if request.path != "/v1/read" or status != 200 or seen:
             return status, headers, body
         assert json.loads(request.body)["pipelined"]
@@ -43,10 +50,16 @@ def run_after(demo: Cluster, key: str, left: float, end: Callable[[Attempt, Any]
 
     rival = demo.client("west")
     seen: list[Any] = []
+    denial = json.dumps({"error": {"code": "forbidden", "message": ""}}).encode()
+    losses = [None, (403, [], denial)] if is_lost else []
     with Proxy(demo.url("east-1"), meddle) as proxy:
         client = Client(proxy.address, timeout=30)
         client.write(update(key).set(n=1))
-        result = client.transact(function, pipelined=True).value
+        try:
+            result = client.transact(function, pipelined=True).value
+        except Unknown as unknown:
+            outcome = client.settle(unknown.prepared)
+            result = outcome.condition if isinstance(outcome, Declined) else type(outcome)
     return f"{seen} {result}"
 
 
@@ -92,6 +105,17 @@ def test_a_false_condition_has_its_own_index_beside_a_pending_value(
     with pytest.raises(DeclinedError) as declined:
         run_after(demo, own, 2, lambda attempt, _: attempt.require(when(own, "n").equals(7)))
     assert declined.value.outcome.condition == 0
+
+
+def test_a_run_that_is_settled_later_is_declined_only_for_its_own_conditions(
+    demo: Cluster, own: str
+) -> None:
+    def end(attempt: Attempt, _: Any) -> None:
+        attempt.require(when(own, "n").is_present())
+        attempt.require(when(own, "n").equals(1))
+
+    assert run_after(demo, own, 1, end, is_lost=True) == f"[2] {Expired}"
+    assert run_after(demo, own, 2, end, is_lost=True) == "[2] 1"
 
 
 def test_pipelined_increments_from_every_region_are_each_counted_once(

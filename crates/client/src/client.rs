@@ -14,6 +14,7 @@ use tokio::time::timeout;
 use crate::calls::wrong_reply;
 use crate::hedge::Hedger;
 use crate::link::Access;
+use crate::pending_values::hide_assumption;
 use crate::prepared::IdAllocator;
 use crate::routes::RegionRoutes;
 use crate::{Config, Error, PreparedRequest, lock, resend, writes};
@@ -197,7 +198,10 @@ impl Client {
             _ => resend::deliver(routes, hedger, prepared).await,
         };
         prepared.note_ending(&answer);
-        let response = answer?;
+        let mut response = answer?;
+        if prepared.has_assumption {
+            hide_assumption(&mut response.reply);
+        }
         self.absorb(prepared.request.bookmark.as_ref(), &response.bookmark);
         if response.stamp.is_some() {
             *lock(&self.shared.stamp) = response.stamp;

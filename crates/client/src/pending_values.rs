@@ -1,20 +1,24 @@
 //! The values that a [pipelined](crate::Client::transact_pipelined) run has been given before they
 //! have committed. It sees them in place of the snapshot's, and commits on condition that they are there.
 
+use meridian_model::api::{Call, CallResponse, Reply};
 use meridian_model::query::{Cell, EntityState};
-use meridian_model::{Condition, Field, Position, Read, Selection, Test, Value};
+use meridian_model::{Condition, Decline, Field, Outcome, Position, Read, Selection, Test, Value};
+
+use crate::{Client, Error};
 
 #[derive(Debug, Default)]
 pub(crate) struct PendingValues(pub Vec<(Field, Option<Value>)>);
 
 impl PendingValues {
-    /// They have no version yet, so they take the snapshot's position, as a run's own writes do.
+    /// They have no version yet, so they take one that is later than any in the snapshot.
     pub(crate) fn lay_over(
         &self,
         (entity, selection): (&str, &Selection),
         state: &mut EntityState,
-        version: Position,
+        snapshot: Position,
     ) {
+        let version = snapshot.next();
         for (field, value) in self.0.iter().filter(|it| is_selected(&it.0, entity, selection)) {
             put_cell(
                 state,
@@ -39,6 +43,36 @@ impl PendingValues {
         });
         let tests = used.into_iter().map(|(field, it)| Condition::Test(field, Test::Pending(it)));
         Some(Condition::All(tests.collect()))
+    }
+}
+
+impl Client {
+    /// Sends a transaction whose first condition is an assumption. Its verdict never shows that, even if
+    /// it is settled later.
+    pub(crate) async fn call_assuming(&self, call: Call) -> Result<CallResponse, Error> {
+        let mut answer = self.call(call).await;
+        match &mut answer {
+            Ok(response) => hide_assumption(&mut response.reply),
+            Err(Error::Unknown { prepared, .. }) => prepared.has_assumption = true,
+            Err(_) => {}
+        }
+        answer
+    }
+}
+
+/// Takes a transaction's first condition out of its verdict, since that is the [assumption], which the
+/// caller knows nothing of.
+///
+/// [assumption]: PendingValues::assume
+pub(crate) fn hide_assumption(reply: &mut Reply) {
+    if let Reply::Transact(outcome) = reply
+        && let Outcome::Declined { position, reason: Decline::Condition { index, .. }, .. } =
+            outcome
+    {
+        match index.checked_sub(1) {
+            Some(own) => *index = own,
+            None => *outcome = Outcome::Expired { position: *position },
+        }
     }
 }
 

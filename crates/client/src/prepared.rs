@@ -38,6 +38,8 @@ pub struct PreparedRequest {
     pub(crate) scope: Option<IdScope>,
     /// How long after the timeout an answer may still arrive.
     pub(crate) transfer_time: Duration,
+    /// Its first condition is the client's own test of pending values.
+    pub(crate) has_assumption: bool,
     pub(crate) _guard: Option<SequenceGuard>,
 }
 
@@ -55,6 +57,7 @@ impl From<CallRequest> for PreparedRequest {
             keeps_stamps: false,
             scope: None,
             transfer_time: Duration::ZERO,
+            has_assumption: false,
             _guard: None,
         }
     }

@@ -146,6 +146,9 @@ impl Client {
     /// has written but not yet committed. If that one fails, `body` is run again. Whatever it returns,
     /// even an error, is kept back until all that it saw is known to be true.
     ///
+    /// A pending value has no version yet. It is shown with the position after the snapshot's, so that it
+    /// counts as newer than all that was read before. Do not keep that as its version.
+    ///
     /// This is not the default, because meanwhile `body` may see a state that never existed, such as one
     /// half of a transfer. It must not panic or loop on that. `journal/chains.md` has the measurements.
     pub async fn transact_pipelined<T>(
@@ -178,7 +181,6 @@ impl Client {
             attempt.pending.clear();
             let has_more = !transaction.writes.is_empty() || !transaction.conditions.is_empty();
             let assumption = attempt.assumed.assume(&mut transaction.reads);
-            let own_conditions = u32::from(assumption.is_some());
             match result {
                 Ok(_) if has_more => {}
                 // Its snapshot was dropped before it had finished reading.
@@ -215,21 +217,7 @@ impl Client {
                 Outcome::Committed { position } => {
                     return result.map(|value| Transacted { value, position, attempts });
                 }
-                Outcome::Declined {
-                    position, reason: Decline::Condition { index, .. }, ..
-                } if index < own_conditions => {
-                    if is_exhausted(attempt.deadline) {
-                        return Err(Error::Contended {
-                            attempts,
-                            last: Outcome::Expired { position },
-                        });
-                    }
-                    attempt.start_afresh();
-                }
-                Outcome::Declined { position, mut reason, values_omitted } => {
-                    if let Decline::Condition { index, .. } = &mut reason {
-                        *index -= own_conditions;
-                    }
+                Outcome::Declined { position, reason, values_omitted } => {
                     return Err(Error::Declined { position, reason, values_omitted });
                 }
                 last if is_exhausted(attempt.deadline) => {
@@ -412,18 +400,15 @@ impl Attempt {
         let (reads, conditions) = (transaction.reads.clone(), vec![assumption.clone()]);
         if !transaction.writes.is_empty() || !transaction.conditions.is_empty() {
             transaction.conditions.insert(0, assumption);
-            match self.client().call(call(transaction)).await {
+            match self.client().call_assuming(call(transaction)).await {
                 Err(Error::Failed(why)) if matches!(why.code, Code::Invalid | Code::Forbidden) => {
                     *result = Err(Error::Failed(why));
                 }
                 answer => return answer,
             }
         }
-        match self
-            .client()
-            .call(call(Transaction { reads, conditions, ..Default::default() }))
-            .await
-        {
+        let check = Transaction { reads, conditions, ..Default::default() };
+        match self.client().call_assuming(call(check)).await {
             // It writes nothing, so there is nothing to settle.
             Err(Error::Unknown { .. }) => Err(no_answer().into()),
             answer => answer,

@@ -35,6 +35,7 @@ from ._types import (
     Declined,
     Expired,
     Json,
+    Outcome,
     Rejected,
     Snapshot,
     T,
@@ -42,6 +43,7 @@ from ._types import (
     Value,
     decode,
     encode,
+    parse_outcome,
 )
 from ._updates import Condition, Update
 
@@ -338,6 +340,8 @@ class BaseAttempt:
         """Returns the position; or `None`, with the next run ready."""
         own = [{"all": tests}] if (tests := self._assumptions()) else []
         prepared = self._client._commit([*self._reads()], own + self._conditions, self._writes)
+        if own:
+            prepared._parse = _parse_hiding_assumption
         try:
             outcome = yield from self._deliver(prepared)
         except (Invalid, Denied):
@@ -348,11 +352,7 @@ class BaseAttempt:
         if isinstance(outcome, Committed):
             return outcome.position
         if isinstance(outcome, Declined):
-            if outcome.condition is None:
-                raise DeclinedError(outcome)
-            if outcome.condition >= len(own):
-                raise DeclinedError(replace(outcome, condition=outcome.condition - len(own)))
-            outcome = Expired(outcome.position)
+            raise DeclinedError(outcome)
         if self._is_exhausted():
             raise Contended(self._runs, outcome)
         self._runs += 1
@@ -364,6 +364,16 @@ class BaseAttempt:
         else:
             self._start(None, {}, isinstance(outcome, Rejected))
         return None
+
+
+def _parse_hiding_assumption(json: Json) -> Outcome:
+    """The first condition tests pending values, and whoever settles the run knows nothing of it."""
+    outcome = parse_outcome(json)
+    if not isinstance(outcome, Declined) or outcome.condition is None:
+        return outcome
+    if outcome.condition == 0:
+        return Expired(outcome.position)
+    return replace(outcome, condition=outcome.condition - 1)
 
 
 def _lists_every_change(rejected: Rejected) -> bool:
