@@ -1,7 +1,6 @@
 """The runbook's rolling upgrade, between two builds whose formats differ."""
 
 import subprocess
-from collections.abc import Callable
 
 from auditor import HEALTH_TIMEOUT
 from command import Command
@@ -13,9 +12,15 @@ def upgrade(op: Operator) -> dict:
     return op.demo.status().get("upgrade", {})
 
 
-def roll(op: Operator, binary: str, nth: int, expect_service: Callable[..., None]) -> None:
-    """Restarts one machine of each region on this build."""
+def roll(op: Operator, binary: str, nth: int, is_timed: bool) -> None:
+    """Restarts one machine of each region on this build.
+
+    The nth machines have all the copies of some shards. Promise 19's bound needs one of those.
+    """
     nodes = [op.demo.machines(region)[nth] for region in REGIONS]
+    if is_timed:
+        nodes[-1] = op.demo.machines(REGIONS[-1])[nth - 1]
+    expect_service = op.expect_progress if is_timed else op.expect_answers
     op.demo.install(binary)
     for node in nodes:
         op.fault("stop", node)
@@ -38,17 +43,17 @@ def is_refused(words: list, why: str) -> bool:
     return done.returncode == 1 and why in done.stdout + done.stderr
 
 
-def upgrade_twice(op: Operator, expect_service: Callable[..., None]) -> None:
+def upgrade_twice(op: Operator, is_timed: bool) -> None:
     old, new = op.demo.builds
     first, *rest = op.random.sample(range(count := len(op.demo.machines("east"))), count)
     edition = upgrade(op)["edition"]
     for binary, phase in [(new, "ready_to_finish"), (old, "finished"), (new, "ready_to_finish")]:
-        roll(op, binary, first, expect_service)
+        roll(op, binary, first, is_timed)
         expect_phase(op, "rolling", 2)
         is_early = is_refused(op.demo.command("upgrade", "finish"), "Nothing was changed")
         op.require("an upgrade of some nodes cannot be finished", 24, is_early)
         for nth in rest:
-            roll(op, binary, nth, expect_service)
+            roll(op, binary, nth, is_timed)
         expect_phase(op, phase, 1)
 
     finish = Command(op, "upgrade", "finish")
@@ -71,12 +76,12 @@ def upgrade_twice(op: Operator, expect_service: Callable[..., None]) -> None:
 
 
 def every_node_is_upgraded_rolled_back_and_upgraded(op: Operator) -> None:
-    upgrade_twice(op, op.expect_answers)
+    upgrade_twice(op, is_timed=False)
 
 
 def an_upgrade_stalls_no_region(op: Operator) -> None:
     """The same, held to promise 19's bound. A cluster can go through only one of the two."""
-    upgrade_twice(op, op.expect_progress)
+    upgrade_twice(op, is_timed=True)
 
 
 UPGRADES = [an_upgrade_stalls_no_region, every_node_is_upgraded_rolled_back_and_upgraded]
