@@ -71,6 +71,9 @@ Four callers in each region who loop on one attribute commit about 305 times a r
 **A wrong guess.** A link asks for no entry and waited for no pause, since it was to follow its predecessor at once. But anybody can call the snapshot's value pending. Near callers who did so left west none of 583 commits.
 A link now skips a pause only if its gateway has handed out a value for it, and a commit with no turn no longer ends the pause for a beaten one. West then has 106 of 234.
 
+**Idle readers.** Each reader that sends nothing holds a chain up for 30 ms. An independent review sent 330 a second to each region, which filled the 128 places. Four honest callers in each then committed 67, 55 and 3 times, and not 305.
+After three such readers in a row, a crowd of 32 is now answered at once, with no values. They then commit 100, 41 and 33 times, where turns alone give about 90. So one token can still take away the gain of a chain.
+
 **Slow callers.** A value is offered to the next reader after 30 ms, so slower callers share one, and all but one fail. We tried [resting a chain](chain-rest.patch) for 3 s after four late links.
 It did not beat its absence, and is not in the product. These are for the hundred busiest containers alone, at 1 ms: the share within 1 s, and the attempts.
 

@@ -43,6 +43,8 @@ pub enum Stream {
     PlainWrites,
     /// Plain writes that each set an attribute that nobody has set before, in place of the `holder`.
     NewAttributes,
+    /// No writes, but five times as many pipelined reads of it, whose callers send nothing more.
+    IdleReads,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -85,7 +87,11 @@ async fn overwrite(sim: &Sim, stream: Stream, length: Duration, serial: &Cell<u6
     let end = sim.now() + length;
     while sim.now() < end {
         let sequence = serial.replace(serial.get() + 1) + 1;
+        let gateways = sim.plan.cluster.gateways(Region((sequence % 3) as u8));
         let call = match stream {
+            Stream::IdleReads => {
+                Call::read(vec![(ENTITY.into(), Selection::only(["holder"]))], At::Recent, true)
+            }
             Stream::Transactions => {
                 let holder = set(WriteTarget::Key(ENTITY.into()), "holder", Some("stream".into()));
                 let receipt = set_serial(format!("receipt/{sequence}").into(), sequence as i64);
@@ -104,8 +110,9 @@ async fn overwrite(sim: &Sim, stream: Stream, length: Duration, serial: &Cell<u6
                 Call::Write { idempotency_key: None, entity, changes, ack: Ack::Global }
             }
         };
-        let gateways = sim.plan.cluster.gateways(Region((sequence % 3) as u8));
-        sim.fire(gateways[0], call, limits::DEFAULT_TIMEOUT);
+        for call in std::iter::repeat_n(call, if stream == Stream::IdleReads { 5 } else { 1 }) {
+            sim.fire(gateways[0], call, limits::DEFAULT_TIMEOUT);
+        }
         sim.sleep(STREAM_GAP).await;
     }
 }

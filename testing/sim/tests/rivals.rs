@@ -117,3 +117,9 @@ fn callers_who_only_pretend_to_follow_a_chain_make_way_for_a_distant_reader() {
     println!("{commits:?}");
     assert!(commits[2] >= 8, "{commits:?}");
 }
+
+#[test]
+fn readers_who_never_write_do_not_crowd_others_out_of_a_chain() {
+    let stream = Some(Stream::IdleReads);
+    assert_run_shares(0.1, 1, Rivals { stream, ..setup([Claim::HolderInChain; 3], None) });
+}

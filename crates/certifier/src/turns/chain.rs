@@ -22,6 +22,9 @@ use super::TurnSignals;
 use super::wait_queue::{GRACE, MAX_QUEUED, NEXT_LINK_WITHIN, WaitQueue};
 
 const VISIT: Duration = Duration::from_millis(150);
+/// Once so many readers in a row have sent nothing, a crowd behind them is taken to be idle too.
+const IDLE_AFTER_LAPSES: u8 = 3;
+const CROWD: usize = MAX_QUEUED / 4;
 
 /// The most memory that one chain takes.
 #[expect(clippy::disallowed_methods, reason = "it only goes into the sum of a node's memory")]
@@ -107,6 +110,8 @@ pub(super) struct Chain {
     links: Option<Links>,
     /// A reader has gone ahead, and its transaction is awaited until then.
     awaited_until: Option<Instant>,
+    /// How many readers have gone ahead and sent nothing, since one last followed another.
+    lapses: u8,
     /// The last turn whose final attempt has been sent.
     spent_turn: Option<Position>,
     /// When a turn last ended for lack of time, with readers left.
@@ -156,6 +161,7 @@ impl Chain {
         let links = self.links.as_mut().expect("it follows some, or has begun them");
         links.apply(&field.entity, transaction);
         links.undecided.push(caller);
+        self.lapses = if follows { 0 } else { self.lapses };
         (links.extended, self.awaited_until) = (now, None);
         let can_go_on =
             links.pending.contains_key(&field.attribute) && links.undecided.len() < MAX_QUEUED;
@@ -205,8 +211,10 @@ impl Chain {
             tell(reader.caller, TurnSignal::Pending(pending.collect()));
             self.awaited_until = Some(now + GRACE);
         }
+        self.lapses = self.lapses.saturating_add(has_lapsed.into());
+        let is_idle_crowd = self.lapses >= IDLE_AFTER_LAPSES && self.readers.len() >= CROWD;
         // Nobody is writing, so these may not mean to either.
-        let is_unused = has_lapsed && needs_place && !is_wanted;
+        let is_unused = is_idle_crowd || (has_lapsed && needs_place && !is_wanted);
         self.readers.retain(|reader| {
             let is_overdue = now >= reader.until;
             if is_overdue && reader.since < self.overflowed {
