@@ -1,23 +1,33 @@
 //! A region returns from a cut so long that its hubs start again from a checkpoint.
 
-use meridian_model::api::{At, Call, Reply};
-use meridian_model::{Selection, Value, WriteTarget};
+use meridian_model::api::{Ack, At, Call, Reply};
+use meridian_model::{Selection, Value, ValueRef, WriteTarget};
 
 use super::*;
 use crate::clients::{set, transact};
 use crate::load::{TIMEOUT, set_serial, shipment};
+use crate::oracle::SERIAL;
 use crate::world::Prices;
 
 const CUT_S: i64 = 80;
+const PLAIN_WRITES: i64 = 10;
 const VALUE_BYTES: usize = 64_000;
 
-/// The central region commits one large transaction a second meanwhile.
+/// The central region commits one large transaction a second meanwhile. At first it also takes plain
+/// writes, whose data no verdict batch carries.
 async fn cut_off_west(sim: &Sim) {
     opens(sim, EAST).await;
     sim.sleep(Duration::from_secs(1)).await;
     sim.world().network.cut(&links_abroad(sim, WEST));
     for serial in 0..CUT_S {
         let photo = Value::Bytes(vec![serial as u8; VALUE_BYTES].into());
+        if serial < PLAIN_WRITES {
+            let changes = [("photo", photo.as_ref()), (SERIAL, ValueRef::Integer(CUT_S + serial))];
+            let changes = changes.into_iter().map(|(name, value)| (name, Some(value))).collect();
+            let entity = shipment(CUT_S + serial);
+            let write = Call::Write { idempotency_key: None, entity, changes, ack: Ack::Global };
+            sim.fire(gateway(sim, CENTRAL), write, TIMEOUT);
+        }
         let photo = set(WriteTarget::Key(shipment(-1)), "photo", Some(photo));
         let writes = vec![set_serial(shipment(serial), serial), photo];
         sim.fire(gateway(sim, CENTRAL), transact(None, Vec::new(), writes), TIMEOUT);
@@ -41,25 +51,33 @@ fn hubs_that_rejoin_after_a_long_cut_replay_only_the_last_verdicts() {
     });
 }
 
+/// West is cut off again before its stripes have any of the plain writes. These roles then restart.
+async fn serves_after_a_brief_return(sim: &Sim, restarts: impl Fn(Peer) -> bool) {
+    cut_off_west(sim).await;
+    let replicas = peers(sim, |it| is_replica(it) && it.region() == WEST);
+    starve(sim, &replicas, Some(CENTRAL));
+    sim.sleep(Duration::from_secs(4)).await;
+    sim.world().network.cut(&links_abroad(sim, WEST));
+    restart(sim, &crash(sim, restarts));
+    sim.sleep(Duration::from_secs(2)).await;
+    let read =
+        Call::Read { entities: vec![(shipment(0), Selection::only(["status"]))], at: At::Recent };
+    let reply = sim.ask(gateway(sim, WEST), read, TIMEOUT).await;
+    assert!(matches!(reply, Some(Reply::Read { .. })), "west served no snapshot");
+    starve(sim, &replicas, None);
+    sim.world().network.heal(&links_abroad(sim, WEST));
+}
+
 #[test]
 fn a_region_whose_hubs_rejoin_before_its_stripes_can_still_serve_its_snapshot() {
+    tell(1, spread_out(), async |sim| serves_after_a_brief_return(sim, |_| false).await);
+}
+
+/// See journal/bugs/no-snapshot-between-two-cuts.md.
+#[test]
+#[should_panic(expected = "west served no snapshot")]
+fn even_at_a_gateway_that_restarts() {
     tell(1, spread_out(), async |sim| {
-        cut_off_west(sim).await;
-        let stripes = both_ways(
-            &nodes(sim, |it| is_replica(it) && it.region() == WEST),
-            &nodes(sim, |it| it.region() != WEST),
-        );
-        sim.world().network.limit_bandwidth(&stripes, Some(20_000));
-        sim.sleep(Duration::from_secs(4)).await;
-        sim.world().network.cut(&links_abroad(sim, WEST));
-        sim.sleep(Duration::from_secs(2)).await;
-        let read = Call::Read {
-            entities: vec![(shipment(0), Selection::only(["status"]))],
-            at: At::Recent,
-        };
-        let reply = sim.ask(gateway(sim, WEST), read, TIMEOUT).await;
-        assert!(matches!(reply, Some(Reply::Read { .. })), "west served no snapshot");
-        sim.world().network.limit_bandwidth(&stripes, None);
-        sim.world().network.heal(&links_abroad(sim, WEST));
+        serves_after_a_brief_return(sim, |it| it == gateway(sim, WEST)).await;
     });
 }
