@@ -85,6 +85,23 @@ which leaves too little of the bound of 13 s for a commit. We have not traced wh
 That seed later passed, but only because it had come to draw another pattern. So an independent review forced the jump beside other faults, 12 seeds each. Broken links with a dead leader or slow disks gave no miss.
 With a hub in each region starved of another's blocks, and no link broken, there was none either. With both that and half of the links broken, 4 of 12 missed the bound. Those have not been traced.
 
+#### A region that is left out by the winner
+
+Seed 267 of `one_good_link_between_two_distant_regions` misses the bound of 13 s, and has no verdict yet 0.24 s later. All three regions are up. East leads, and keeps one good link to west and none to central. Some of its other links still work one way.
+
+| s after the fault | what the trace shows |
+|---|---|
+| 2.3 | The leader lacks a quorum, and hands over to a hub in east that has yet to find that it lacks one too. |
+| 3.3 | That hub's request for votes reaches central, whose hubs enter its term. Two of them have a fold that west lacks, so they have refused west's pre-votes. |
+| 5.6 | Central has waited for that campaign to win, and only now begins its own pre-vote. |
+| 7.0 | East has found the detour, and stands in term 26. Central stands 0.7 s later in term 24, and loses. |
+| 10.0 | West commits under east. Central's hubs get no fold from east, and copy verdicts only from each other. |
+| 11.2 | They have seen west's offers, and ask west. |
+| 13.2 | The first verdicts arrive. |
+
+**A wrong guess:** that the useless hand-over was to blame. We had a leader that lacks a quorum hand over to nobody in its own region. Central then stood 1.6 s sooner, but east still outbid it, and the seed still failed. That was not kept.
+A hub that gets no folds could follow one source in each other region before any has more to offer, which should save the last 2.2 s. That has not been built.
+
 ## Test
 
 `testing/sim/tests/grey.rs`: `a_stripe_that_is_muted_as_every_round_trip_jumps_to_two_seconds`. The other five causes
@@ -93,7 +110,8 @@ were found in sweeps, and have no test of their own. `testing/sim/src/progress/t
 `slow_disks_elect_a_leader_and_keep_it`. `crates/replication/tests/replicas/rivals.rs`: `one_that_knows_it_cannot_win_declines_a_candidates_invitation`.
 `crates/log/tests/merge_lag.rs`: `nobody_lags_until_a_detour_that_ends_a_cut_has_had_time_to_carry_the_blocks`. `rivals.rs` also has `the_late_heartbeats_of_a_leader_that_has_resigned_hold_up_no_pre_vote`, and `crates/replication/tests/router.rs` has `batches_take_a_detour_as_soon_as_their_receiver_is_heard_by_it`.
 What is left is shown by `half_the_links_break_as_every_round_trip_jumps_to_two_seconds`, in `grey.rs`, which is expected to fail. `one_good_link_between_two_distant_regions`, in `grey.rs`, failed in one run of 75.
-It has passed all its 500 since [leaders were judged by their oldest record](../a-return-under-load.md#a-congested-leader). Which change did that was not traced.
+It passed all its 500 once [leaders were judged by their oldest record](../a-return-under-load.md#a-congested-leader). Which change did that was not traced.
+Later changes redrew them, and seed 267 now runs as `a_distant_region_has_no_good_link_to_the_winner_of_a_second_election`, which is expected to fail.
 
 ## Cost
 
