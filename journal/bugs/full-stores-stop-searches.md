@@ -1,6 +1,6 @@
 # Writes go on when no copy of a store has room, and then no search is answered
 
-**Since [the one flow control](../reported-capacity.md):** fixed, in the first of the two ways below. Stores report once only their reserve is left, and go on applying until half of that has gone. A disk that something else fills at a stroke gives no such notice: a write taken in the next third of a second still stops that shard's queries until there is room. The rest of this page describes the code before it.
+**Since [the one flow control](../reported-capacity.md):** fixed, in the first of the two ways below. Stores report once only their reserve is left, and go on applying until half of that has gone. A disk that something else fills at a stroke gives no such notice: a write taken in the next third of a second still stops that shard's queries until there is room. That stays a known issue. The test of processes waits until writes are refused, so it skips the race. `full_indexes_answer_a_search_though_a_write_came_before_their_report`, in `crates/roles/tests/gateway/positions.rs`, has the state that the race leaves, and is expected to fail. The rest of this page describes the code before it.
 
 ## How it showed
 

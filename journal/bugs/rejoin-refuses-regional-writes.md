@@ -1,6 +1,6 @@
 # A region that rejoins can refuse nearly all its `regional` writes
 
-**Since [the one flow control](../reported-capacity.md):** both causes below are gone, with the window and the credit. A rejoining region's writes are limited only if its backlog stops shrinking, or most open regions are short of cores. The run on ten cores has not been repeated, so the issue stays listed. The rest of this page describes the code before it.
+**Since [the one flow control](../reported-capacity.md):** both causes below are gone, with the window and the credit. A rejoining region's writes are limited only if its backlog stops shrinking, or most open regions are short of cores. The run on ten cores has not been repeated, so the issue stays listed. `folds_from_the_start_of_a_cut_do_not_set_the_pace_after_it` is now in `crates/roles/src/hub/log_usage.rs`, and passes: all 75,000 writes of the first 3 s are admitted. The rest of this page describes the code before it.
 
 ## How it showed
 

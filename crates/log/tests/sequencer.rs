@@ -120,14 +120,28 @@ impl SequencerHarness {
 #[test]
 fn a_flood_of_heavy_proposals_fills_every_block_and_delays_light_ones_by_only_a_few() {
     let (mut leader, mut logged) = (SequencerHarness::elected(), Vec::new());
-    for _ in 0..200 {
+    for _ in 0..2_000 {
         (0..10).for_each(|_| leader.submit(1 << 20));
         leader.submit(500);
         logged.extend(leader.step());
     }
     let light = logged.iter().filter(|budget| **budget == 500).count();
     // Each step seals two blocks, which hold two heavy ones each.
-    assert!(light >= 196 && logged.len() - light >= 796, "{light} of {}", logged.len());
+    assert!(light >= 1_996 && logged.len() - light >= 7_996, "{light} of {}", logged.len());
+}
+
+// Known issue: light-waits-behind-heavy.
+#[test]
+#[should_panic(expected = "a light proposal waited behind heavy ones")]
+fn a_light_proposal_is_logged_at_once_in_a_flood_of_heavy_ones() {
+    let mut leader = SequencerHarness::elected();
+    for step in 0..2_000 {
+        (0..10).for_each(|_| leader.submit(1 << 20));
+        // Its budget tells it from earlier ones.
+        let light = 500 + step;
+        leader.submit(light);
+        assert!(leader.step().contains(&light), "a light proposal waited behind heavy ones");
+    }
 }
 
 #[test]

@@ -160,23 +160,41 @@ fn a_stripe_grows_only_so_far_while_nothing_is_sealed() {
     assert_eq!((leader.answers(), leader.log.awaits_seal()), (vec![], false));
 }
 
-/// With the blocks keeping up or with none at all. Each step commits one batch, which holds one
-/// heavy write and one light, so a few are still queued at the end.
+/// Offers 400 heavy writes and 200 light ones in ten seconds, with the blocks keeping up or with none
+/// at all. None may be refused. Returns how many of each are logged.
+fn heavy_and_light_logged(stripes: u16, is_sealed: bool) -> (u64, u64) {
+    let mut leader = StripeHarness::among(stripes);
+    for _ in 0..200 {
+        (0..2).for_each(|_| leader.write(Ack::Global, 1 << 20));
+        leader.write(Ack::Global, 8);
+        leader.commit();
+        if is_sealed {
+            leader.seal_all();
+        }
+    }
+    leader.commit();
+    assert_eq!(leader.answers(), []);
+    let StripeLength { writes, bytes, .. } = leader.log.length();
+    let heavy = bytes >> 20;
+    (heavy, writes.0 - heavy)
+}
+
+/// Each step commits one batch, which holds one heavy write.
 #[test]
 fn heavy_writes_fill_every_batch_and_never_get_light_ones_refused() {
-    for (stripes, is_sealed, logged) in [(1, true, 394), (24, true, 394), (1, false, 223)] {
-        let mut leader = StripeHarness::among(stripes);
-        for _ in 0..200 {
-            (0..2).for_each(|_| leader.write(Ack::Global, 1 << 20));
-            leader.write(Ack::Global, 8);
-            leader.commit();
-            if is_sealed {
-                leader.seal_all();
-            }
-        }
-        leader.commit();
-        assert_eq!((leader.log.length().writes.0, leader.answers()), (logged, vec![]));
+    for stripes in [1, 24] {
+        let (heavy, light) = heavy_and_light_logged(stripes, true);
+        assert!(heavy == 201 && light >= 193, "{heavy} heavy and {light} light");
     }
+    assert_eq!(heavy_and_light_logged(1, false), (23, 200));
+}
+
+// Known issue: light-waits-behind-heavy.
+#[test]
+#[should_panic(expected = "light writes waited behind heavy ones")]
+fn light_writes_are_logged_at_once_in_a_flood_of_heavy_ones() {
+    let light = [1, 24].map(|stripes| heavy_and_light_logged(stripes, true).1);
+    assert_eq!(light, [200; 2], "light writes waited behind heavy ones");
 }
 
 #[test]

@@ -146,3 +146,69 @@ impl LogUsage {
             Usage::from_queue(bytes, for_bulk, Shared::BulkLink.target_delay(Class::Bulk));
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use std::ops::Range;
+
+    use meridian_flow::{Allocator, Claim, Resource, Scheduler};
+    use meridian_model::cluster::ClusterFile;
+    use meridian_model::{Cluster, ClusterId, Region, Stripe, codec};
+    use meridian_protocol::disk::{RecoveredDisk, TapeId};
+    use meridian_protocol::records::{Block, StripeGrowth, StripeLength};
+    use meridian_replication::{DiskQueue, Tape};
+
+    use super::*;
+
+    const WRITES_PER_MS: u64 = 25;
+    const WRITE_BYTES: u64 = 50;
+
+    /// The others folded two blocks just as the cut began. The region learns of that first, and then
+    /// replays what they did without it, before it sees any of its backlog folded.
+    #[test]
+    fn folds_from_the_start_of_a_cut_do_not_set_the_pace_after_it() {
+        let file = ClusterFile::example(ClusterId(1), &["east", "central", "west"], 1, 1);
+        let mut allocator = Allocator::new(&Cluster::new(file).unwrap(), Region(0));
+        let (mut log, mut gateway) =
+            (LogUsage::default(), Scheduler::new(Instant::ZERO, 1, 1 << 30));
+        let mut blocks = Tape::open(TapeId::Folds, &RecoveredDisk::empty(), 0);
+        // Seals a block every 10 ms. Returns how many writes were admitted.
+        let mut offer = |during_ms: Range<u64>, is_cut_off: bool, folded: u64| {
+            let (mut admitted, mut sealed) = (0, 0);
+            for ms in during_ms.map(|ms| ms + 1) {
+                let now = Instant::ZERO + Duration::from_millis(ms);
+                for _ in 0..WRITES_PER_MS {
+                    let mut claim = Claim::new(Class::Write);
+                    claim.add(Resource::Shared(Shared::Link), WRITE_BYTES as f64);
+                    admitted += u64::from(gateway.admit(now, &mut claim));
+                }
+                if ms.is_multiple_of(10) {
+                    let [from, to] = [std::mem::replace(&mut sealed, admitted), admitted]
+                        .map(|it| StripeLength { bytes: it * WRITE_BYTES, ..Default::default() });
+                    let growth = vec![StripeGrowth { stripe: Stripe(0), from, to }];
+                    let block = codec::encode(&Block { growth, ..Block::default() });
+                    blocks.extend(vec![block], &mut DiskQueue::default());
+                }
+                log.observe(now, blocks.committed(), BlockNumber(folded));
+                if ms.is_multiple_of(100) {
+                    let inputs = LogInputs {
+                        leads: false,
+                        is_cut_off,
+                        entries: 0,
+                        round_trip: Duration::from_millis(120),
+                        stripe_queue: Duration::ZERO,
+                    };
+                    log.end_round(now, inputs);
+                    let usage = |it| (it == Shared::Link).then_some(log.link);
+                    let demands = [(0, gateway.end_round(now))].into();
+                    gateway.on_grant(now, &allocator.allocate(usage, &demands, &[])[&0]);
+                }
+            }
+            admitted
+        };
+        offer(0..10_000, true, 0);
+        assert_eq!(offer(10_000..20_000, true, 0), 10_000 * WRITES_PER_MS, "cut off");
+        let (admitted, offered) = (offer(20_000..23_000, false, 2), 3_000 * WRITES_PER_MS);
+        assert!(admitted > offered / 4, "writers were all but stopped: {admitted} of {offered}");
+    }
+}

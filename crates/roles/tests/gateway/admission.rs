@@ -3,12 +3,14 @@
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::time::Duration;
 
-use meridian_flow::{Allocator, Class, Shared, Usage};
+use meridian_flow::{Allocator, Class, Shared, Usage, work};
 use meridian_model::api::{Ack, Call, Code};
 use meridian_model::query::EntityState;
 use meridian_model::*;
 use meridian_protocol::records::{Command, Proposal};
-use meridian_protocol::{AppendResult, CertifierProgress, Message, WriteAck};
+use meridian_protocol::{
+    AppendResult, CertifierProgress, Message, RegionHealth, RegionMetadata, WriteAck,
+};
 
 use crate::harness::*;
 
@@ -19,6 +21,7 @@ struct AdmissionHarness {
     gateway: TestGateway,
     /// Other gateways leave it only ten plain writes a second.
     is_crowded_out: bool,
+    health: RegionHealth,
     /// What its hub hears of each resource.
     usage: BTreeMap<Shared, Usage>,
     /// The entities of the writes that it has sent.
@@ -34,7 +37,9 @@ impl AdmissionHarness {
     fn new(is_crowded_out: bool) -> Self {
         let gateway = TestGateway::new(cluster(1, 1, 1));
         let (usage, sent, proposals, queries, hints) = Default::default();
-        let mut rig = Self { gateway, is_crowded_out, usage, sent, proposals, queries, hints };
+        let health = RegionHealth::Open;
+        let mut rig =
+            Self { gateway, is_crowded_out, health, usage, sent, proposals, queries, hints };
         rig.usage.insert(Shared::Link, FAST_LINK);
         rig.pass(200);
         rig
@@ -70,6 +75,24 @@ impl AdmissionHarness {
         }
     }
 
+    /// Lets 100 ms pass, and answers each pre-read at once. Returns how many there were.
+    fn answer_pre_reads(&mut self) -> usize {
+        let mut pre_reads = 0;
+        for _ in 0..10 {
+            self.pass(10);
+            while let Some(asked) = self.queries.pop() {
+                self.gateway.answer(&asked, 1, found(&asked, &EntityState::default(), 0));
+                pre_reads += 1;
+                if self.queries.is_empty() {
+                    let sent = self.gateway.tick();
+                    self.proposals.extend(sent.proposals);
+                    self.queries = sent.queries;
+                }
+            }
+        }
+        pre_reads
+    }
+
     fn pass(&mut self, ms: u64) {
         let gateway = &mut self.gateway;
         for _ in 0..ms / 10 {
@@ -79,7 +102,8 @@ impl AdmissionHarness {
             if let Some(grant) = grant.as_mut().filter(|_| self.is_crowded_out) {
                 grant.rates[(Shared::KvApply, Class::Write)] = 10;
             }
-            gateway.hear_hub(CertifierProgress { grant, ..progress(1, 1) }, metadata(Some(1)));
+            let region = RegionMetadata { health: self.health, ..metadata(Some(1)) };
+            gateway.hear_hub(CertifierProgress { grant, ..progress(1, 1) }, region);
             self.proposals.extend(sent.proposals);
             self.queries.extend(sent.queries);
             self.sent.extend(ack_writes(gateway, sent.all));
@@ -243,26 +267,19 @@ fn transactions_that_wait_for_a_dead_shard_hold_up_no_other() {
 
 #[test]
 fn a_transaction_waits_before_its_pre_read_and_reads_only_once() {
-    let (mut rig, mut pre_reads) = (with_unanswered_pre_reads(), 0);
-    while let Some(asked) = rig.queries.pop() {
-        rig.gateway.answer(&asked, 1, found(&asked, &EntityState::default(), 0));
-        pre_reads += 1;
-        if rig.queries.is_empty() {
-            let sent = rig.gateway.tick();
-            rig.proposals.extend(sent.proposals);
-            rig.queries = sent.queries;
-        }
-    }
-    assert!(rig.proposals.len() == pre_reads && pre_reads > 15_000, "{pre_reads}");
+    let mut rig = with_unanswered_pre_reads();
+    let places = rig.answer_pre_reads();
+    assert_eq!((rig.proposals.len(), rig.queries.len()), (places, 0));
+    assert!((15_001..=24_000).contains(&places), "{places} are in the log at once");
+
+    let verdicts = commit(rig.proposals.drain(..).take(1_000), Position(1));
+    rig.gateway.hear(HUB, Message::Progress(CertifierProgress { verdicts, ..progress(1, 1) }));
+    let pre_reads = rig.answer_pre_reads();
+    assert_eq!((pre_reads, rig.proposals.len(), rig.queries.len()), (1_000, 1_000, 0));
     assert!(matches!(rig.proposals[0].command, Command::Transact { pre_read: Some(_), .. }));
 
     rig.pass(2_000);
-    let reading = BTreeSet::from_iter(rig.queries.iter().map(|(_, it)| it.correlation_id)).len();
-    assert_eq!(
-        rig.hints.len(),
-        30_000 - pre_reads - reading,
-        "the rest are refused, and not left in doubt"
-    );
+    assert_eq!(rig.hints.len(), 29_000 - places, "the rest are refused, and not left in doubt");
     let distinct: BTreeSet<_> = rig.hints.iter().collect();
     assert!(distinct.len() > rig.hints.len() / 2, "they come back at {} moments", distinct.len());
 }
@@ -294,43 +311,115 @@ fn a_region_that_is_cut_off_takes_text_no_faster_than_at_first() {
     assert!(first < 600 && (100..=first).contains(&last), "{first}, and then {last}");
 }
 
-/// Thirty gateways are each sent one at the same moment. The index takes two million words a second.
+fn texts_taken_in_two_seconds_of_a_cut() -> usize {
+    let mut rig = AdmissionHarness::idle();
+    rig.health = RegionHealth::CutOff;
+    rig.pass(200);
+    (0..4_000).for_each(|_| rig.describe(1, "bulk", 200));
+    rig.pass(2_000);
+    rig.count("bulk")
+}
+
+/// That is about 150,000 terms a second.
 #[test]
-fn the_largest_texts_are_not_all_let_in_at_once_by_many_gateways() {
-    const WORDS: usize = 200_000;
-    let mut file = cluster(1, 1, 1);
-    let (first, roles) = (file.nodes[0].clone(), vec![cluster::RoleName::Gateway]);
-    file.nodes.extend((1..30).map(|nth| cluster::NodeConfig {
-        name: format!("gateway-{nth}"),
-        roles: roles.clone(),
-        ..first.clone()
-    }));
-    let mut allocator = Allocator::new(&Cluster::new(file.clone()).unwrap(), REGION);
-    let mut gateways = [(); 30].map(|()| TestGateway::new(file.clone()));
-    let (mut sent, mut backlog) = (Vec::new(), 0);
-    for round in 0..80 {
-        let (mut demands, mut texts) = (BTreeMap::new(), 0);
-        for (number, gateway) in (0..).zip(&mut gateways) {
-            if round == 2 {
-                gateway.timeout = Duration::from_secs(20);
-                gateway.call(description("huge", WORDS));
-            }
+fn a_region_that_is_cut_off_takes_text_at_the_documented_rate() {
+    let text = "fish ".repeat(200);
+    let each =
+        work::terms(&cluster(1, 1, 1).attributes, "description", Some(ValueRef::String(&text)));
+    let per_s = each * texts_taken_in_two_seconds_of_a_cut() as f64 / 2.0;
+    assert!((120e3..180e3).contains(&per_s), "{per_s} terms a second");
+}
+
+// Known issue: text-admission.
+#[test]
+#[should_panic(expected = "the backlog of text grows too fast")]
+fn a_region_that_is_cut_off_takes_under_400_texts_a_second() {
+    let texts = texts_taken_in_two_seconds_of_a_cut();
+    assert!(texts >= 300, "only {texts} were sent");
+    assert!(texts < 800, "the backlog of text grows too fast: {texts} in 2 s");
+}
+
+/// In one of the largest texts.
+const WORDS: usize = 200_000;
+
+/// Gateways that share one allocator, and an index that takes two million words a second.
+struct SharedIndexHarness {
+    gateways: Vec<TestGateway>,
+    allocator: Allocator,
+    /// The texts that the index has yet to apply.
+    backlog: usize,
+}
+
+impl SharedIndexHarness {
+    fn new(gateways: usize) -> Self {
+        let mut file = cluster(1, 1, 1);
+        let (first, roles) = (file.nodes[0].clone(), vec![cluster::RoleName::Gateway]);
+        file.nodes.extend((1..gateways).map(|nth| cluster::NodeConfig {
+            name: format!("gateway-{nth}"),
+            roles: roles.clone(),
+            ..first.clone()
+        }));
+        let allocator = Allocator::new(&Cluster::new(file.clone()).unwrap(), REGION);
+        let gateways = (0..gateways).map(|_| TestGateway::new(file.clone())).collect();
+        Self { gateways, allocator, backlog: 0 }
+    }
+
+    /// Lets 100 ms pass. Returns how many texts each gateway has sent.
+    fn round(&mut self) -> Vec<usize> {
+        let (mut demands, mut texts) = (BTreeMap::new(), Vec::new());
+        for (number, gateway) in (0..).zip(&mut self.gateways) {
             gateway.wait(100);
             let sent = gateway.tick();
             demands.extend(sent.demand().map(|demand| (number, demand)));
-            texts += ack_writes(gateway, sent.all).len();
+            texts.push(ack_writes(gateway, sent.all).len());
         }
-        let done = backlog.min(1);
-        backlog = backlog - done + texts;
-        let queue = Duration::from_millis(100 * backlog as u64);
+        let done = self.backlog.min(1);
+        self.backlog = self.backlog - done + texts.iter().sum::<usize>();
+        let queue = Duration::from_millis(100 * self.backlog as u64);
         let usage = Usage::new((10 * done * WORDS) as f64, done as f64, queue);
         let usages = BTreeMap::from([(Shared::IndexApply, usage), (Shared::Link, FAST_LINK)]);
-        for (number, grant) in allocator.allocate(|it| usages.get(&it).copied(), &demands, &[]) {
+        let grants = self.allocator.allocate(|it| usages.get(&it).copied(), &demands, &[]);
+        for (number, grant) in grants {
             let progress = CertifierProgress { grant: Some(Box::new(grant)), ..progress(1, 1) };
-            gateways[usize::from(number)].hear_hub(progress, metadata(Some(1)));
+            self.gateways[usize::from(number)].hear_hub(progress, metadata(Some(1)));
         }
-        sent.push(texts * WORDS);
+        texts
     }
+}
+
+/// A text waits for only half of its timeout.
+#[test]
+fn a_flood_at_nine_gateways_keeps_out_no_text_at_a_tenth() {
+    let (mut rig, text) = (SharedIndexHarness::new(10), description("huge", WORDS));
+    (0..2).for_each(|_| drop(rig.round()));
+    for gateway in &mut rig.gateways[..9] {
+        (0..2).for_each(|_| gateway.call(text.clone()));
+    }
+    let flood = |rig: &mut SharedIndexHarness| {
+        for gateway in &mut rig.gateways[..9] {
+            gateway.ended().iter().for_each(|_| gateway.call(text.clone()));
+        }
+        rig.round()
+    };
+    let rounds_waited = [(); 3].map(|()| {
+        let others: usize = (0..205).flat_map(|_| flood(&mut rig)).sum();
+        assert!(others >= 10, "the flood has stopped");
+        rig.gateways[9].call(text.clone());
+        (0..25).position(|_| flood(&mut rig)[9] == 1)
+    });
+    assert!(!rounds_waited.contains(&None), "the tenth's text was refused: {rounds_waited:?}");
+}
+
+/// Thirty gateways are each sent one at the same moment.
+#[test]
+fn the_largest_texts_are_not_all_let_in_at_once_by_many_gateways() {
+    let mut rig = SharedIndexHarness::new(30);
+    (0..2).for_each(|_| drop(rig.round()));
+    for gateway in &mut rig.gateways {
+        gateway.timeout = Duration::from_secs(20);
+        gateway.call(description("huge", WORDS));
+    }
+    let sent = Vec::from_iter((2..80).map(|_| WORDS * rig.round().iter().sum::<usize>()));
     for words in sent.windows(10).map(|second| second.iter().sum::<usize>()) {
         assert!(
             words <= 3_000_000,
@@ -340,8 +429,8 @@ fn the_largest_texts_are_not_all_let_in_at_once_by_many_gateways() {
     assert_eq!(sent.iter().sum::<usize>(), 30 * WORDS);
 }
 
-#[test]
-fn while_the_indexes_are_behind_only_those_who_write_much_text_wait() {
+/// A gateway whose indexes are behind, 300 ms after it was sent texts of every size.
+fn with_texts_for_lagging_indexes() -> AdmissionHarness {
     let mut rig = AdmissionHarness::idle();
     rig.usage.insert(Shared::IndexApply, Usage::new(16e3, 1.0, Duration::from_secs(2)));
     rig.pass(400);
@@ -358,8 +447,23 @@ fn while_the_indexes_are_behind_only_those_who_write_much_text_wait() {
     }
     rig.transact(100, &transaction(5));
     rig.pass(300);
-    assert_eq!(["plain", "short", "occasional", "huge"].map(|it| rig.count(it)), [100, 100, 1, 0]);
+    rig
+}
+
+#[test]
+fn while_the_indexes_are_behind_only_those_who_write_much_text_wait() {
+    let mut rig = with_texts_for_lagging_indexes();
+    assert_eq!(["plain", "short", "occasional"].map(|it| rig.count(it)), [100, 100, 1]);
     assert!(rig.count("bulk") < 10 && (100..110).contains(&rig.proposals.len()));
+    rig.pass(2_200);
+    assert_eq!(rig.count("huge"), 1, "one goes in before it would be refused, and only one");
+}
+
+// Known issue: text-admission.
+#[test]
+#[should_panic(expected = "the first huge text waited")]
+fn while_the_indexes_are_behind_a_sessions_first_huge_text_goes_in_at_once() {
+    assert_eq!(with_texts_for_lagging_indexes().count("huge"), 1, "the first huge text waited");
 }
 
 #[test]

@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
-use meridian_flow::{Shared, Usage};
+use meridian_flow::{Class, Shared, Usage};
 use meridian_model::api::{At, Call};
 use meridian_model::query::{EntityState, Query, QueryAnswer, Search};
 use meridian_model::*;
@@ -368,34 +368,42 @@ fn queries_that_wait_for_a_store_that_is_behind_soon_make_way_for_one_that_it_ca
 }
 
 /// Offers 1,000 transactions a second to a log that takes any number, each in 1.5 round trips. The
-/// round trip is given for each second, in ms. Returns how many commit in each.
-fn commits_at_a_distance(round_trips: &[u64]) -> Vec<usize> {
+/// round trip is given for each second, in ms. Returns how many commit in each. Other gateways'
+/// writers keep the stores full, at 2,000 a second, with this `queue`.
+fn commits_at_a_distance(queue: Duration, round_trips: &[u64]) -> Vec<usize> {
     let (mut gateway, mut log) = (TestGateway::new(cluster(3, 1, 1)), VecDeque::new());
+    let (at_stores, mut grant) = (Usage::new(2e3, 1.0, queue), None);
     let second = |&ms: &u64| {
         let round_trip = Duration::from_millis(ms);
-        let mut commits = 0;
+        let (mut commits, mut grants) = (0, 0);
         for _ in 0..100 {
             gateway.wait(10);
             let now = gateway.now;
             let due = std::iter::from_fn(|| log.pop_front_if(|(due, _)| *due <= now));
             let verdicts = commit(due.map(|(_, proposal)| proposal), Position(1));
-            let progress = CertifierProgress { verdicts, ..progress(1, 1) };
+            grants += usize::from(grant.is_some());
+            let progress = CertifierProgress { verdicts, grant: grant.take(), ..progress(1, 1) };
             gateway.hear_hub(progress, RegionMetadata { round_trip, ..metadata(Some(1)) });
             (0..10).for_each(|_| gateway.call(transact(set(1))));
             let due = now + round_trip * 3 / 2;
-            log.extend(gateway.tick().proposals.into_iter().map(|it| (due, it)));
+            let sent = gateway.tick();
+            grant = gateway.grant(&sent, |it| (it == Shared::KvApply).then_some(at_stores));
+            log.extend(sent.proposals.into_iter().map(|it| (due, it)));
             commits += gateway.ended().iter().filter(|(_, error)| error.is_none()).count();
         }
+        assert!(grants > 0, "a gateway with no grant has no limit");
         commits
     };
     round_trips.iter().map(second).collect()
 }
 
+/// Plain writes may keep the queue at their target for good.
 #[test]
-fn a_longer_round_trip_is_not_taken_for_overload() {
-    for far in [1_000, 400] {
-        let commits = commits_at_a_distance(&[&[40; 3][..], &[far; 15]].concat());
-        assert!(commits[13..].iter().all(|it| *it >= 950), "{far} ms: {commits:?}");
+fn a_longer_round_trip_is_not_taken_for_overload_though_writers_keep_a_queue() {
+    let writers = Shared::KvApply.target_delay(Class::Write);
+    for (queue, far) in [(Duration::ZERO, 1_000), (writers, 1_000), (writers, 400)] {
+        let commits = commits_at_a_distance(queue, &[&[40; 3][..], &[far; 15]].concat());
+        assert!(commits[13..].iter().all(|it| *it >= 950), "{queue:?}, {far} ms: {commits:?}");
     }
 }
 
