@@ -67,6 +67,7 @@ Triples are east / central / west, in ms. The least that physics allows a commit
 - [ordered-attributes](ordered-attributes.md): ranges, sorting and counts.
 - [searches-in-transactions](searches-in-transactions.md): how a search could be certified. *Not built.*
 - [a-go-client](a-go-client.md): its transport, the shared scenarios, and choices for standard tools.
+- [check-of-shards-and-queries](check-of-shards-and-queries.md): the independent check of these, and of reshards and upgrades.
 
 ## Results
 - [many-machines-again](many-machines-again.md): returns and a repair at the whole peak, on 108 machines.

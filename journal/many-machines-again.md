@@ -27,3 +27,30 @@ So no answer was checked, and the following comes from the nodes' own counters.
 
 It asks the same, with `--pipelined`, and two things more. Do chains commit 88% of hot transactions within a second, where a hand-off crosses real links?
 And with `cut.toml`, how long after the heal does west decide transactions again? The cluster is planned for that cut, so it has 33 workers in each region, as when the storm was seen.
+
+### Returns and a repair
+
+[One run](reports/returns-108-machines.json), with TLS and tokens, had **no breach in 141 million answers,** and every update was acked. A generator ran on each worker. The hosts took 21 cores, 1.8 of them from one worker in east.
+Machines differ by up to two times, and the earlier run had others. Triples are east / central / west, in ms.
+
+| | 953ad49e | f24af123 | the aim |
+|---|---|---|---|
+| cold p50 in the median second, before any fault | 84 / 82 / 125 | 71 / 66 / 105 | |
+| cold p99, likewise | 139 / 134 / 219 | 157 / 103 / 136 | 100 / 100 / 140 |
+| server cores | 121 | 114 | 75 |
+| a hub's busiest thread | 70% | 32 to 47%; its certifier 17% | 35% |
+| cold transactions that failed | 312,000, after one return | 60 of 18 million, over five faults | none |
+| hot ones that committed within 1 s | about 75% | 86.6%; 42 a second on the busiest key | 88% |
+| the index's worst lag, before any fault | | 314 ms | 1,000 |
+
+| the longest wait of a cold transaction that was due in that second or the next | at the fault | at the return |
+|---|---|---|
+| the merger's leader is paused for 30 s | 362 | 1,139 |
+| a worker in west is paused for 30 s | 664 | one failed |
+| the merger's leader is killed for 10 s | 664 | several failed |
+| a worker in west is killed for 10 s | 1,032 | 864 |
+
+- **The storm is gone.** But east had waits of over a second in many seconds with no fault, and the 1,139 and 1,032 are east's. They come with a late generator, so we suspect its starved worker.
+- **The 60 failures are not traced.** They fall in 23 seconds: five before any fault, three at the killed hub's return, and ten while the destroyed worker's stores were seeded.
+- **The destroyed worker was made good in 157 s,** under the whole load. The first 60 are the wait before a repair.
+- **Cores did not fall, because the layout is the old one.** Gateways' threads take 40, key-value threads 23, stripes 17 and the shared runtime 16. With 15 workers, the first try's threads took about 90, without their saves, while refusing two fifths of the writes.

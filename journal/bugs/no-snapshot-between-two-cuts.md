@@ -21,3 +21,5 @@ The story beside it used to pass even if hubs did not wait: its cut had no plain
 ## Cost
 
 None.
+
+[A patch](../deferred-rebase.patch) passes the story. It has had no sweep, and a stale deferred rebase could pause copying for ever.
