@@ -72,7 +72,9 @@ def run(folder: Path, binary: str, workload: str, seconds: str, *options: str) -
             sys.exit(log.read_text())
         time.sleep(0.1)
     nodes = subprocess.check_output(["pgrep", "-d,", "-P", str(bench.pid)], text=True).strip()
-    record = f"perf record -q -N -e cpu-clock -F {HERTZ} -p {nodes} -o {folder}/perf sleep {seconds}"
+    record = (
+        f"perf record -q -N -e cpu-clock -F {HERTZ} -p {nodes} -o {folder}/perf sleep {seconds}"
+    )
     subprocess.run(record.split(), check=False)
     bench.wait()
 

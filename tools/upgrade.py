@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""Runs a benchmark while every node goes to a new build, back, and forward again, and the upgrade is finished.
+"""Runs a benchmark while every node goes to a new build, back and forward, and then finishes.
 
 Make the new build with `cargo build --release --features next-release`.
 Other arguments go to `meridian bench`.
@@ -39,11 +39,13 @@ def main() -> int:
         install(args.old, binary)
         run.mkdir()
         start, duration = int(time.time()) + args.setup, args.gap * (len(NODES) * ROUNDS + 4)
-        options = ["--dir", run, "--start-at", str(start), "--duration", str(duration)]
+        options = ["--dir", str(run), "--start-at", str(start), "--duration", str(duration)]
         with subprocess.Popen([binary, "bench", workload, *options, *others]) as bench:
             for nth, build in enumerate([args.new, args.old, args.new, args.new]):
                 with contextlib.suppress(subprocess.TimeoutExpired):
-                    return bench.wait(start + args.gap * (len(NODES) * nth + 0.9) - time.time()) or 1
+                    return (
+                        bench.wait(start + args.gap * (len(NODES) * nth + 0.9) - time.time()) or 1
+                    )
                 install(build, binary)
             cluster = next(run.rglob("cluster.toml"))
             finish = subprocess.run([binary, "--cluster", cluster, "upgrade", "finish"])

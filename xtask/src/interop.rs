@@ -11,9 +11,9 @@ use crate::tests;
 
 const PREPARATIONS: &[&str] = &[
     "-m pip install --quiet --disable-pip-version-check -r testing/interop/requirements.txt ./clients/python",
-    "-m ruff format --no-cache --check clients/python testing/interop testing/audit",
-    "-m ruff check --no-cache clients/python testing/interop testing/audit",
-    "-m mypy --strict --cache-dir=/dev/null clients/python/src",
+    "-m ruff format --no-cache --check clients/python testing/interop testing/audit tools",
+    "-m ruff check --no-cache clients/python testing/interop testing/audit tools",
+    "-m mypy --strict --cache-dir=/dev/null clients/python/src tools/stages.py tools/upgrade.py",
     "testing/interop/tools.py",
 ];
 const TESTS: &str = "-m pytest testing/interop -n auto --maxprocesses=4 --dist=loadfile";
