@@ -66,10 +66,10 @@ impl Oracle {
                 (SetStage::Retiring, Some(SetStage::Gone)) => {
                     let had = self.saved_at_switch.remove(&first).unwrap_or_default();
                     let has_it = |role| {
-                        self.saved
-                            .0
-                            .iter()
-                            .any(|(it, saved)| RoleName::from(*it) == role && *saved >= had)
+                        let copies = self.saved.0.keys().filter(|it| RoleName::from(**it) == role);
+                        let holders = copies.filter(|it| self.saved.of(**it) >= had);
+                        BTreeSet::from_iter(holders.map(|it| it.region())).len()
+                            >= self.latest.regions().len().min(2)
                     };
                     let mut later = self.saved.0.keys().filter_map(|it| self.latest.set_of(*it));
                     assert!(
@@ -155,7 +155,9 @@ impl Oracle {
             let inside =
                 set.shards().filter(|it| self.latest.shard_stripe(set.kind, *it) == stripe);
             let mut holders = inside.map(|it| regions.get(&RoleName::Store(set.kind, it)));
-            holders.all(|it| it.map_or(0, BTreeSet::len) >= self.latest.regions().len().min(2))
+            let needed = self.latest.regions().len().min(2);
+            matches!(set.stage, SetStage::Serving | SetStage::Retiring)
+                && holders.all(|it| it.map_or(0, BTreeSet::len) >= needed)
         };
         for kind in StoreKind::ALL {
             let mut sets = regions.keys().filter_map(|role| self.latest.set_of(*role));
