@@ -4,11 +4,20 @@
 
 A sweep of 480000000..480000300, ten times CI's range, failed at 480000111 and 480000231. After 135 s, each was still waiting for its moves and repairs, and no gateway was open. No other check had failed by then.
 
-Each has a blackout, with a bad disk shortly before it and another just after. In both, only the first region's sequencer has registered replicas at the end. In 480000111 the merger keeps electing leaders and losing them, and has reached term 397.
+Each has a blackout, with a lost disk shortly before it. In both, only the first region's sequencer has registered replicas at the end. In 480000111 the merger keeps electing leaders and losing them, and has reached term 397.
 
 ## Not fixed yet
 
-The cause has not been traced. It may be [a restart as a successor registers](restart-as-a-successor-registers.md), or a case in which the simulated operator should have vouched.
+Both traces have the same three steps. A move stops a replica's old holder to drain it. Another member of that group loses its disk. Then every machine loses power.
+
+| seed | draining | lost | at the end |
+|---|---|---|---|
+| 480000231 | east's `stripe/0.0`, from 3.5 s | `stripe/0.2`'s machine, at 3.6 s | That stripe has one replica. The other regions' stripe 0 and sequencers are still unchecked, and the merger has no leader. |
+| 480000111 | central's `hub.0`, from 4.6 s | the disk of west's `hub.0`, at 4.7 s | Central and west each have two restarted hubs, and no sequencer. The merger's leaders commit nothing. |
+
+The drained holder's machine is up, with its folder. But only a new configuration starts it again, and none is committed after the blackout.
+`stranded_hub` recalls such a holder only if it is a hub, and its cluster has one region. In 480000111 the simulated operator gives the hubs no word, since a member is down.
+Neither a wider recall nor that word has been tried.
 
 ## Test
 
