@@ -13,5 +13,5 @@ That record also ends west-3's [sponsorship](../second-restart.md) of west-2. Th
 
 ## Not fixed yet
 
-`meridian vouch` should end the wait, but was not tried. A fix must let the record commit or be withdrawn: either keep the successor once it has acked its registration, or let the sponsor drop a registration that only it can hold.
+`status` asked for `meridian vouch`, and that ended the wait within seconds. A fix must let the record commit or be withdrawn: either keep the successor once it has acked its registration, or let the sponsor drop a registration that only it can hold.
 The simulator needs a story that kills a survivor at that moment.
