@@ -46,4 +46,4 @@ though it has no effect. That is the likely cause; the run's disks were gone, so
 
 `every_role_repairs_a_file_that_was_truncated_while_it_was_down` kills all of a region, and cuts one hub's log at the load's latest write. That is nearly always the log's last write, so it passes for a tear.
 Once, later writes had been synced. The log was then known to be damaged, and started empty beside two restarted replicas. Such a group waits for `vouch`, as it must, and the test did not expect that.
-It now vouches, but only if a log did start empty and `status` asks for it. A new case damages the logs further back, and fails in the same way without that step.
+It now vouches, but only if a log did start empty and `status` asks for it. A new case damages the logs at the load's first write, and so always needs that step. Its first form went back only a block, and once a stripe's replica was not emptied by that.

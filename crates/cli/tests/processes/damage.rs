@@ -26,7 +26,7 @@ enum When {
     Running,
     /// A log is damaged at the load's latest write, which may pass for one that a crash tore.
     Down,
-    /// A log is damaged before later writes, so it cannot.
+    /// A log is damaged at the load's first write, which cannot.
     DownWithLaterWrites,
 }
 
@@ -50,6 +50,11 @@ fn corrupt(dir: &Path, corruption: Corruption, when: When) {
     let last_write = |end: usize| bytes[..end].windows(5).rposition(|it| it == b"load/").unwrap();
     let at = match path.extension().is_some_and(|it| it == "raftlog") {
         true if when == When::Down => last_write(length),
+        true if when == When::DownWithLaterWrites => {
+            // A file opens with copies of its last blocks.
+            let head = 16 << 10;
+            head + bytes[head..].windows(5).position(|it| it == b"load/").unwrap()
+        }
         true => last_write(last_write(length) - (4 << 10)),
         false => length / 3,
     };
