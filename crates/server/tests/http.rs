@@ -334,8 +334,8 @@ async fn a_snapshot_is_followed_by_what_came_after_it() {
     let mut stream = watch(cluster, "snapshot=true", "").await;
     write(cluster, "a", json!({"n": 2})).await;
     let entities = json!({"a": {"n": {"value": 1, "version": cluster.nth(1)}}});
-    let page =
-        json!({"position": cluster.nth(1), "entities": entities, "more": false, "partial": false});
+    let page = json!({"position": cluster.nth(1), "entities": entities, "more": false,
+        "partial": false, "next_page": null});
     assert_eq!(stream.event().await, (format!("event: snapshot\nid: {}", cluster.nth(1)), page));
     assert_eq!(stream.entry().await.0, format!("id: {}", cluster.nth(2)));
 }
