@@ -54,3 +54,18 @@ Machines differ by up to two times, and the earlier run had others. Triples are 
 - **The 60 failures are not traced.** They fall in 23 seconds: five before any fault, three at the killed hub's return, and ten while the destroyed worker's stores were seeded.
 - **The destroyed worker was made good in 157 s,** under the whole load. The first 60 are the wait before a repair.
 - **Cores did not fall, because the layout is the old one.** Gateways' threads take 40, key-value threads 23, stripes 17 and the shared runtime 16. With 15 workers, the first try's threads took about 90, without their saves, while refusing two fifths of the writes.
+
+### The cut: the rejoin is slower than before
+
+West was cut off for 607 s, and built a backlog of 50 million entries. The load went on for 320 s after the heal. **West was still catching up 572 s after it,** against an aim of 150.
+On 953ad49e it took 328 s, with 85 s of load. These figures are from `status`, while the run went on.
+
+| seconds after the heal | 20 | 134 | 201 | 312 | 422 | 572 |
+|---|---|---|---|---|---|---|
+| west's backlog, in millions | 49.8 | 52.0 | 50.7 | 44.7 | 33.0 | 14.8 |
+| its slowest key-value copy's lag, in millions | 117 | 115 | 113 | 108 | 87 | 60 |
+
+- The backlog did not shrink for the first 160 s. West's hubs announced their first new position after about 140.
+- Under load, west's stores only kept pace. One worker that we sampled was full: its generator took 0.8 of a core, three times the usual, and the tunnel one more.
+- With no load, the backlog still fell by only 120,000 a second. So something besides cores binds it. Backlogs still go by their old credit, and not by the allocator; that is the next thing to look at.
+- A hub's ordering thread in west was 84% busy at 200 s.
