@@ -47,3 +47,9 @@ though it has no effect. That is the likely cause; the run's disks were gone, so
 `every_role_repairs_a_file_that_was_truncated_while_it_was_down` kills all of a region, and cuts one hub's log at the load's latest write. That is nearly always the log's last write, so it passes for a tear.
 Once, later writes had been synced. The log was then known to be damaged, and started empty beside two restarted replicas. Such a group waits for `vouch`, as it must, and the test did not expect that.
 It now vouches, but only if a log did start empty and `status` asks for it. A new case damages the logs at the load's first write, and so always needs that step. Its first form went back only a block, and once a stripe's replica was not emptied by that.
+
+## A removed node that kept a folder
+
+`a_machine_joins_takes_a_share…` failed in one run of twelve, and the test was right. A store that is draining no longer counts as hosted, and its folder is not yet a leftover. So when a store's move was a leaver's last,
+one amendment ended that move and removed the node, and nobody told it to delete the folder. Our first guess, made by reading alone, was a silence during a deletion. That was a real gap, but not this one.
+Splitting the assertion and running twelve copies at once showed the cause in a minute. The steward now goes by the node's placed roles.

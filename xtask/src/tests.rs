@@ -141,8 +141,8 @@ fn side_by_side(is_wanted: fn(&Program) -> bool) -> bool {
 
 pub(crate) fn with_clocks() -> bool {
     let Some(programs) = &*PROGRAMS else { return false };
-    let mut others = programs.iter().filter(|program| program.rank().is_none());
-    has_postgres() && others.all(|program| succeeds(&mut program.command()))
+    let others = programs.iter().filter(|program| program.rank().is_none());
+    has_postgres() && others.filter(|program| !succeeds(&mut program.command())).count() == 0
 }
 
 /// The tests that hold real processes to a time. They are ignored unless they are asked for.

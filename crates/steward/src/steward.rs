@@ -118,7 +118,7 @@ impl Steward {
 }
 
 /// Plans the moves away from each leaving or dead node, and removes a leaving one that is empty.
-fn empty_nodes(at: Situation<'_>, region: Region, plan: &mut Placement) -> Vec<Impasse> {
+pub(crate) fn empty_nodes(at: Situation<'_>, region: Region, plan: &mut Placement) -> Vec<Impasse> {
     let Situation { cluster, census, .. } = at;
     let is_leaving = |node| cluster.membership(node) == Membership::Leaving;
     let is_missed = |node: &usize| {
@@ -143,7 +143,8 @@ fn empty_nodes(at: Situation<'_>, region: Region, plan: &mut Placement) -> Vec<I
             census.last_reports().any(|it| it.0 == node && !it.1.leftovers.is_empty());
         let is_lost =
             census.is_absent(node) && (!has_folders || census.silence(node) >= at.repair_after);
-        let had_no_data = !cluster.hosted_by(node).any(has_data);
+        // A draining role has stopped, but its folder is no leftover until its move has ended.
+        let had_no_data = cluster.nodes()[node].roles.iter().all(|it| *it == RoleName::Gateway);
         if is_leaving(node) && had_no_data && (is_bare || is_lost) {
             // This is refused until its last move has ended.
             let _ = plan.apply(Change::Remove(node));

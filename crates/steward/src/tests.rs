@@ -3,11 +3,11 @@
 use std::time::Duration;
 
 use meridian_model::cluster::{Change, ClusterFile, NodeConfig, RoleName};
-use meridian_model::{Cluster, ClusterId, Instant, Region, StoreKind};
+use meridian_model::{Cluster, ClusterId, Instant, Peer, Region, StoreKind};
 
 use crate::census::Census;
 use crate::moves::Situation;
-use crate::steward::Steward;
+use crate::steward::{Steward, empty_nodes};
 use crate::{DiskUse, NodeReport, Placement, REPAIR_AFTER};
 
 const SPARE: usize = 3;
@@ -75,6 +75,10 @@ fn a_node_is_given_no_more_than_its_disk_can_take() {
     assert!(refusal.contains("spare-0 would need"), "{refusal}");
 }
 
+fn situation<'a>(now: Instant, cluster: &'a Cluster, census: &'a Census) -> Situation<'a> {
+    Situation { now, cluster, census, repair_after: REPAIR_AFTER, linger: crate::LINGER }
+}
+
 /// Whether the steward removes an emptied, leaving node, whose last report had an old folder in it.
 fn removes_a_leaver_that_is_silent_for(silence: Duration) -> bool {
     let (mut cluster, mut census) = (with_spares(1), Census::default());
@@ -92,13 +96,7 @@ fn removes_a_leaver_that_is_silent_for(silence: Duration) -> bool {
             census.hear(hub, now, report);
         }
     }
-    let at = Situation {
-        now,
-        cluster: &cluster,
-        census: &census,
-        repair_after: REPAIR_AFTER,
-        linger: crate::LINGER,
-    };
+    let at = situation(now, &cluster, &census);
     Steward::default().next(at, Region(0), &mut Vec::new()).contains(&Change::Remove(SPARE))
 }
 
@@ -106,6 +104,33 @@ fn removes_a_leaver_that_is_silent_for(silence: Duration) -> bool {
 fn a_leaving_node_with_folders_to_delete_is_removed_only_if_it_is_dead() {
     assert!(!removes_a_leaver_that_is_silent_for(Duration::from_secs(10)));
     assert!(removes_a_leaver_that_is_silent_for(REPAIR_AFTER));
+}
+
+#[test]
+fn the_amendment_that_ends_a_leavers_last_drain_does_not_remove_it_with_that_folder() {
+    let (mut cluster, mut census) = (with_spares(1), Census::default());
+    let store = |cluster: &Cluster, node| {
+        cluster.hosted_by(node).find(|it| matches!(it, Peer::Store { .. })).unwrap()
+    };
+    let drain = |cluster: &mut Cluster, from, to| {
+        let role = store(cluster, from);
+        cluster.apply(&Change::Queue { role, to, is_repair: false }).unwrap();
+        while !cluster.is_draining(role) {
+            cluster.apply(&Change::Advance(role)).unwrap();
+        }
+        Change::Advance(role)
+    };
+    let arrival = drain(&mut cluster, 0, SPARE);
+    cluster.apply(&arrival).unwrap();
+    cluster.apply(&Change::Dismiss(SPARE)).unwrap();
+    let departure = drain(&mut cluster, SPARE, 0);
+    let now = Instant::ZERO + Duration::from_secs(1);
+    census.poll(now, &[0, 1, 2, SPARE]);
+    census.hear(SPARE, now, NodeReport { version: cluster.version(), ..NodeReport::default() });
+    let mut plan = Placement::new(&cluster, [], []);
+    plan.apply(departure).unwrap();
+    empty_nodes(situation(now, &cluster, &census), Region(0), &mut plan);
+    assert!(!plan.changes.contains(&Change::Remove(SPARE)));
 }
 
 #[test]

@@ -90,7 +90,8 @@ async fn a_machine_joins_takes_a_share_and_lets_another_go() {
     assert!(moves >= 3 && roles_of(&demo, "east-4").unwrap().len() == moves + 1, "{added}");
 
     complete(&dir, "node remove east-1").await;
-    assert!(roles_of(&demo, "east-1").is_none() && !has_role_folders(&demo, "east-1"));
+    assert_eq!(roles_of(&demo, "east-1"), None);
+    assert!(!has_role_folders(&demo, "east-1"));
     let listed: Value = http::get(&machine, "/v1/gateways", TIMEOUT).await.unwrap();
     let has = |address: &str| listed["regions"][0].to_string().contains(address);
     assert!(has(&machine) && !has(&demo.gateway("east-1").0), "{listed}");
