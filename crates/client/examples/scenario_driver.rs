@@ -1,14 +1,14 @@
 //! Runs the orders of the scenarios that every client shares. `testing/interop/drivers/README.md`
 //! describes them.
 
-#![allow(clippy::disallowed_methods, reason = "it reads its standard input")]
+#![allow(clippy::disallowed_methods, clippy::disallowed_types, reason = "it does IO")]
 
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use meridian_api::json::{parse_value, value};
-use meridian_client::model::api::{Ack, Reply};
-use meridian_client::model::query::KeyFilter;
-use meridian_client::model::{Field, Value};
+use meridian_client::model::api::{Ack, At, Reply};
+use meridian_client::model::query::{EntityState, KeyFilter, Search};
+use meridian_client::model::{Field, Key, Selection, Value};
 use meridian_client::{
     Attempt, Client, Config, Error, Event, PreparedRequest, Start, Update, remove, update,
     update_from, when,
@@ -26,7 +26,8 @@ async fn main() {
         let order: Json = line.parse().expect("an order is JSON");
         let timeout = Duration::from_secs_f64(order["timeout"].as_f64().expect("a timeout"));
         unknown = unknown.map(|it| it.with_timeout(timeout));
-        let answer = match run(client.with_timeout(timeout), order, &mut unknown).await {
+        let began = Instant::now();
+        let mut answer = match run(client.with_timeout(timeout), order, &mut unknown).await {
             Ok(result) => json!({"ok": result}),
             Err(Error::Unknown { prepared, .. }) => {
                 unknown = Some(*prepared);
@@ -37,6 +38,7 @@ async fn main() {
             Err(Error::Contended { .. }) => json!({"error": "contended"}),
             Err(Error::Aborted(_)) => json!({"error": "aborted"}),
         };
+        answer["seconds"] = json!(began.elapsed().as_secs_f64());
         println!("{answer}");
     }
 }
@@ -47,6 +49,7 @@ async fn run(
     unknown: &mut Option<PreparedRequest>,
 ) -> Result<Json, Error> {
     let unknown = unknown.as_mut().ok_or_else(|| Error::abort("no outcome is unknown"));
+    let limit = order["limit"].as_u64().unwrap_or_default() as u32;
     Ok(match text(&order["do"]) {
         "write" => json!(client.write(plain(&order)).await?),
         "write_many" => {
@@ -71,6 +74,18 @@ async fn run(
             let entity = client.get(text(&order["entity"])).await?;
             value(entity.value(text(&order["attribute"])).map(Value::as_ref))
         }
+        "read" => {
+            let wanted = list(&order["entities"]).iter().map(|key| (text(key), Selection::All));
+            count_values(&client.read(wanted, At::Recent).await?.entities)
+        }
+        "scan" => count_values(&client.scan(text(&order["prefix"])).limit(limit).all().await?),
+        "search" => {
+            let equals = order["where"].as_object().into_iter().flatten();
+            let equals = equals.map(|(name, json)| (name.into(), operand(json))).collect();
+            let pages = client.search(Search { equals, ..Search::default() });
+            json!(pages.limit(limit).all().await?.len())
+        }
+        "history" => json!(client.history(text(&order["entity"])).limit(limit).all().await?.len()),
         "bookmark" => json!(client.bookmark().map(|it| it.to_string())),
         "join" => {
             client.join_bookmark(&text(&order["bookmark"]).parse().map_err(Error::abort)?)?;
@@ -79,6 +94,10 @@ async fn run(
         "watch" => watch(&client, &order).await?,
         other => panic!("there is no order {other}"),
     })
+}
+
+fn count_values(entities: &[(Key, EntityState)]) -> Json {
+    json!(entities.iter().map(|(_, entity)| entity.cells.len()).sum::<usize>())
 }
 
 async fn watch(client: &Client, order: &Json) -> Result<Json, Error> {

@@ -2,6 +2,7 @@
 
 import json
 import sys
+import time
 from typing import Any
 
 import meridian
@@ -83,6 +84,16 @@ def run(client: Client, order: Json, unknown: Any) -> Any:
             return client.find_in_stream(unknown)
         case "get":
             return encode(client.get(order["entity"]).get(order["attribute"]))
+        case "read":
+            return sum(map(len, client.read(order["entities"]).entities.values()))
+        case "scan":
+            pages = client.scan(order["prefix"], limit=order["limit"])
+            return sum(len(values) for page in pages for values in page.values.values())
+        case "search":
+            return sum(len(it.items) for it in client.search(order["where"], limit=order["limit"]))
+        case "history":
+            pages = client.history(order["entity"], limit=order["limit"])
+            return sum(len(page.items) for page in pages)
         case "bookmark":
             return client.bookmark
         case "join":
@@ -96,11 +107,12 @@ def main() -> None:
     home, *others = (region.split(",") for region in sys.argv[1:])
     client, unknown = Client(home, other_regions=others), None
     for order in map(json.loads, sys.stdin):
+        began = time.perf_counter()
         try:
             answer = {"ok": run(client.with_timeout(order["timeout"]), order, unknown)}
         except tuple(CODES) as error:
             answer, unknown = {"error": CODES[type(error)]}, getattr(error, "prepared", unknown)
-        print(json.dumps(answer), flush=True)
+        print(json.dumps(answer | {"seconds": time.perf_counter() - began}), flush=True)
 
 
 if __name__ == "__main__":

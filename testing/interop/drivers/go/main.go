@@ -25,7 +25,9 @@ var codes = []meridian.Code{
 type order struct {
 	Do, Entity, Attribute, Bookmark, Prefix string
 	Timeout                                 float64
-	Set                                     map[string]any
+	Set, Where                              map[string]any
+	Entities                                []string
+	Limit                                   int
 	Writes                                  []order
 	Steps                                   [][5]any
 	Pipelined                               bool
@@ -53,7 +55,10 @@ func main() {
 	orders := json.NewDecoder(os.Stdin)
 	orders.UseNumber()
 	for it := (order{}); orders.Decode(&it) == nil; it = (order{}) {
-		must(0, json.NewEncoder(os.Stdout).Encode(d.answer(d.run(it))))
+		began := time.Now()
+		answer := d.answer(d.run(it))
+		answer["seconds"] = time.Since(began).Seconds()
+		must(0, json.NewEncoder(os.Stdout).Encode(answer))
 	}
 }
 
@@ -105,7 +110,36 @@ func (d *driver) run(it order) (any, error) {
 	case "watch":
 		return d.watch(ctx, it)
 	}
-	panic(it.Do)
+	return d.count(ctx, it)
+}
+
+// count runs a query to its last page, and says how much it found.
+func (d *driver) count(ctx context.Context, it order) (count int, err error) {
+	addValues := func(found meridian.Snapshot, failure error) {
+		for _, values := range found.Entities {
+			count += len(values)
+		}
+		err = failure
+	}
+	switch paging := (meridian.Paging{Limit: it.Limit}); it.Do {
+	case "read":
+		addValues(d.Read(ctx, meridian.Recent(), it.Entities))
+	case "scan":
+		for page, failure := range d.Scan(ctx, it.Prefix, paging) {
+			addValues(page.Snapshot, failure)
+		}
+	case "search":
+		for page, failure := range d.Search(ctx, meridian.Query{Where: it.Where}, paging) {
+			count, err = count+len(page.Items), failure
+		}
+	case "history":
+		for page, failure := range d.History(ctx, it.Entity, paging) {
+			count, err = count+len(page.Items), failure
+		}
+	default:
+		panic(it.Do)
+	}
+	return count, err
 }
 
 func (d *driver) watch(ctx context.Context, it order) (seen []meridian.Position, _ error) {
