@@ -173,7 +173,11 @@ impl TapeRuns {
     fn put(&mut self, index: Index, location: ItemLocation, longest: usize) {
         let follows = std::mem::replace(&mut self.newest, index).next() == index;
         self.count += 1;
-        if let Some((first, run)) = self.runs.range_mut(..index).next_back()
+        let before = match self.last() < Some(index) {
+            true => self.runs.iter_mut().next_back(),
+            false => self.runs.range_mut(..index).next_back(),
+        };
+        if let Some((first, run)) = before
             && follows
             && run.last(*first).next() == index
             && run.span.file == location.file
@@ -188,6 +192,10 @@ impl TapeRuns {
 
     fn remove(&mut self, records: RangeInclusive<Index>, live: &mut LiveBytes) {
         let (from, through) = records.into_inner();
+        // Nearly every call is for an append, which needs no search.
+        if self.last() < Some(from) {
+            return;
+        }
         while let Some((&first, &run)) = self.runs.range(..=through).next_back()
             && run.last(first) >= from
         {
