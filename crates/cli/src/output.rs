@@ -4,15 +4,24 @@
 //! reader has gone, as after `| head`, is quiet. Neither stops a node that is running.
 
 use std::fmt::Display;
-use std::io::{self, Write};
+use std::io::{self, BufWriter, Write};
 use std::ops::ControlFlow;
 use std::sync::atomic::{AtomicBool, Ordering};
+
+use serde::Serialize;
 
 static IS_LOST: AtomicBool = AtomicBool::new(false);
 
 /// Writes a line of a result. It breaks if there is no use in writing more.
 pub(crate) fn line(text: impl Display) -> ControlFlow<()> {
     written(writeln!(io::stdout(), "{text}"))
+}
+
+/// The same, for a result that may be large. No tree is built, and the line takes few writes.
+pub(crate) fn json_line(json: &impl Serialize) -> ControlFlow<()> {
+    let mut out = BufWriter::new(io::stdout().lock());
+    let result = serde_json::to_writer(&mut out, json).map_err(io::Error::from);
+    written(result.and_then(|()| out.write_all(b"\n")).and_then(|()| out.flush()))
 }
 
 /// Takes the result of a write to standard output.

@@ -132,8 +132,11 @@ impl<'a> CliClient<'a> {
     }
 
     fn answer(&self, response: &CallResponse) -> Exit {
-        let text = show::response(response, &self.cluster);
-        self.context.print(&json::response(response, &self.cluster), &text);
+        let _ = if self.context.json {
+            crate::output::json_line(&json::ResponseBody(response, &self.cluster))
+        } else {
+            crate::output::line(show::response(response, &self.cluster).trim_end())
+        };
         match &response.reply {
             Reply::Transact(Outcome::Rejected { .. } | Outcome::Declined { .. }) => Exit::Rejected,
             Reply::Transact(Outcome::Expired { .. }) => Exit::Error,

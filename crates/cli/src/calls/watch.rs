@@ -79,7 +79,7 @@ fn print(cli: &CliClient<'_>, reply: Reply) -> ControlFlow<()> {
     let step = query::response(&cli.client, reply);
     if cli.context.json {
         let events = json::events(&step, &cli.cluster);
-        events.iter().try_for_each(|event| output::line(serde_json::json!(event.data)))
+        events.iter().try_for_each(|event| output::json_line(&event.data))
     } else {
         output::line(show::watch_step(&step, &cli.cluster))
     }
