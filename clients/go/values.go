@@ -99,12 +99,17 @@ func encodeEach[T any](parts []T) (_ any, err error) {
 type value struct{ any }
 
 func (v *value) UnmarshalJSON(text []byte) (err error) {
-	switch first := text[0]; {
+	first := text[0]
+	switch isNumber := first == '-' || '0' <= first && first <= '9'; {
+	case first == '"' && bytes.IndexByte(text, '\\') < 0 && utf8.Valid(text):
+		v.any = string(text[1 : len(text)-1])
 	case first == '{':
 		var wrapped struct{ Base64 []byte }
 		err = json.Unmarshal(text, &wrapped)
 		v.any = wrapped.Base64
-	case (first == '-' || '0' <= first && first <= '9') && !bytes.ContainsAny(text, ".eE"):
+	case isNumber && bytes.ContainsAny(text, ".eE"):
+		v.any, err = strconv.ParseFloat(string(text), 64)
+	case isNumber:
 		v.any, err = strconv.ParseInt(string(text), 10, 64)
 	default:
 		err = json.Unmarshal(text, &v.any)
