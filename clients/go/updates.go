@@ -1,6 +1,9 @@
 package meridian
 
-import "slices"
+import (
+	"slices"
+	"sync/atomic"
+)
 
 // Update is some changes to one entity. Several changes to one attribute apply in turn. Only Set and
 // SetAll, of a named entity, make a plain write. Each method returns a new Update.
@@ -9,6 +12,8 @@ type Update struct {
 	from   *Field
 	remove bool
 	edits  []edit
+	// Copies of an Update share its edits. Only the first to be extended may use their spare room.
+	isExtended *atomic.Bool
 }
 
 type edit struct {
@@ -53,7 +58,10 @@ func (u Update) Copy(attribute string, source Field) Update {
 }
 
 func (u Update) with(edits ...edit) Update {
-	u.edits = slices.Concat(u.edits, edits)
+	if u.isExtended == nil || u.isExtended.Swap(true) {
+		u.edits = slices.Clip(u.edits)
+	}
+	u.edits, u.isExtended = append(u.edits, edits...), new(atomic.Bool)
 	return u
 }
 
