@@ -189,7 +189,8 @@ impl Gateway {
             unreachable!()
         };
         self.release_reads(task);
-        self.assemble(now, task, at, plan, answers.into_iter().flatten().collect())
+        let answers = answers.into_iter().map(|it| it.expect("every part has been answered"));
+        self.assemble(now, task, at, plan, answers.collect())
     }
 
     fn on_failure(&mut self, now: Instant, task: &mut Task, error: QueryError) -> TaskResult {

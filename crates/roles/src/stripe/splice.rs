@@ -29,7 +29,7 @@ struct RawCommitBatch<'a> {
     _horizon: Watermark,
     runs: Vec<BatchRun>,
     #[serde(borrow)]
-    entries: Vec<(EntryHeader<'a>, SmallVec<[RawWrite<'a>; 2]>)>,
+    entries: Vec<(EntryHeader<'a>, SmallVec<[RawWrite<'a>; 6]>)>,
     import: Option<&'a str>,
     date: Trailing<Date>,
 }
