@@ -8,13 +8,17 @@ Beside ten proposals of a megabyte in each step, a light one misses that step's 
 
 ## Cause
 
-The pacer kept heavy requests out of a leader's queue. Now they join it until it is partly full, and it is served in order. So the wait is bounded, and no light request is refused.
+The pacer kept heavy requests out of a leader's queue. Without it they joined the queue until it was partly full, and it was served in order.
 
-## Not fixed yet
+## Fix
 
-No fix has been tried. A block or a batch could take light requests first. The tests drive a leader with no gateway before it, and we have not measured the wait in a cluster.
+It is an order, with no rate and no new constant. A block takes light proposals first, and heavy ones fill what is left.
+A stripe fixes a write's place when it gives it an offset. So a heavy run that the next batch has no room for waits without one, and is accepted as a batch is cut.
+Dropping such runs would have been simpler, but each would then wait for its gateway's resend. Heavy requests get nothing while light ones fill every block or batch.
+
+The tests drive a leader with no gateway before it, and we have not measured the wait in a cluster.
 
 ## Test
 
-Expected to fail, in `crates/log/tests/`: `a_light_proposal_is_logged_at_once_in_a_flood_of_heavy_ones` and `light_writes_are_logged_at_once_in_a_flood_of_heavy_ones`. The test before each bounds the wait.
+In `crates/log/tests/`: `a_light_proposal_is_logged_at_once_in_a_flood_of_heavy_ones` and `light_writes_are_logged_at_once_in_a_flood_of_heavy_ones`. The test before each shows that as many heavy requests are logged as before.
 The old tests also counted the heavy requests. Those counts were only the pacer's fixed rate, and are not restored.

@@ -130,9 +130,7 @@ fn a_flood_of_heavy_proposals_fills_every_block_and_delays_light_ones_by_only_a_
     assert!(light >= 1_996 && logged.len() - light >= 7_996, "{light} of {}", logged.len());
 }
 
-// Known issue: light-waits-behind-heavy.
 #[test]
-#[should_panic(expected = "a light proposal waited behind heavy ones")]
 fn a_light_proposal_is_logged_at_once_in_a_flood_of_heavy_ones() {
     let mut leader = SequencerHarness::elected();
     for step in 0..2_000 {

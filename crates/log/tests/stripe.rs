@@ -189,9 +189,7 @@ fn heavy_writes_fill_every_batch_and_never_get_light_ones_refused() {
     assert_eq!(heavy_and_light_logged(1, false), (23, 200));
 }
 
-// Known issue: light-waits-behind-heavy.
 #[test]
-#[should_panic(expected = "light writes waited behind heavy ones")]
 fn light_writes_are_logged_at_once_in_a_flood_of_heavy_ones() {
     let light = [1, 24].map(|stripes| heavy_and_light_logged(stripes, true).1);
     assert_eq!(light, [200; 2], "light writes waited behind heavy ones");
