@@ -15,8 +15,12 @@ use meridian_protocol::{
 };
 
 use super::branch::{self, Branch};
-use super::unavailable;
+use super::{RETRY_HINT, unavailable};
 
+/// A region that is cut off or behind tells callers to wait for this part of the time that it has been
+/// so, up to a limit. Their resends would otherwise take the cores that it needs to catch up.
+const HINTS_PER_ABSENCE: u32 = 32;
+const LONGEST_HINT: Duration = Duration::from_secs(2);
 /// A hub's report of the region's health is valid for this long.
 pub(super) const REGION_METADATA_LIFE: Duration = Duration::from_secs(1);
 /// The gateway's idea of log time runs behind by up to an idle fold, and by the trips that the
@@ -49,6 +53,9 @@ pub(super) struct RegionState {
     acked: Position,
     pub(super) health: RegionHealth,
     health_since: Instant,
+    /// Since when it has been cut off or behind, and the hint for its refusals.
+    absent_since: Option<Instant>,
+    retry_hint: Duration,
     hubs: Vec<Option<HubReport>>,
     /// Whether each hub's last progress was from another log.
     dissent: Vec<bool>,
@@ -69,6 +76,8 @@ impl RegionState {
             acked: Position::ZERO,
             health: RegionHealth::Starting,
             health_since: Instant::ZERO,
+            absent_since: None,
+            retry_hint: RETRY_HINT,
             hubs: vec![None; cluster.lanes().len()],
             dissent: vec![false; cluster.lanes().len()],
             has_snapshot: false,
@@ -279,6 +288,10 @@ impl RegionState {
         self.round_trip = round_trip;
         self.has_snapshot &= !self.has_diverged();
         self.has_snapshot |= best < RegionHealth::Starting && !self.progress.0.folded.is_empty();
+        let is_absent = matches!(best, RegionHealth::CutOff | RegionHealth::Behind);
+        self.absent_since = is_absent.then(|| self.absent_since.unwrap_or(now));
+        let absence = now - self.absent_since.unwrap_or(now);
+        self.retry_hint = (absence / HINTS_PER_ABSENCE).clamp(RETRY_HINT, LONGEST_HINT);
         let has_changed = std::mem::replace(&mut self.health, best) != best;
         if has_changed {
             self.health_since = now;
@@ -302,7 +315,10 @@ impl RegionState {
 
     /// For whatever needs a new position.
     pub(super) fn require_open(&self) -> Result<(), Error> {
-        if self.health == RegionHealth::Open { Ok(()) } else { Err(refusal(self.health)) }
+        match self.health {
+            RegionHealth::Open => Ok(()),
+            health => Err(refusal(health).retry_after(self.retry_hint)),
+        }
     }
 
     /// Replaces the bookmark's blocks that have been folded with a position that covers them.

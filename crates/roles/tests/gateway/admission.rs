@@ -549,3 +549,27 @@ fn one_busy_gateway_may_fill_the_conflict_window_as_fast_as_is_allowed_and_no_fa
     let [_, sent @ ..] = [(); 20].map(&mut second);
     assert!(sent.iter().all(|it| (480..500).contains(it)), "{sent:?}, where each weighs 182");
 }
+
+#[test]
+fn the_longer_a_region_has_been_away_the_later_it_asks_callers_to_come_back() {
+    use RegionHealth::{Behind, CutOff, Open};
+    let mut gateway = TestGateway::new(cluster(3, 1, 1));
+    let mut hint_ms_after = |health, seconds| {
+        for _ in 0..10 * seconds {
+            gateway.wait(100);
+            gateway.hear_hub(progress(1, 1), RegionMetadata { health, ..metadata(Some(1)) });
+            gateway.tick();
+        }
+        (health != Open).then(|| {
+            gateway.call(transact(set(1)));
+            gateway.tick();
+            gateway.result().unwrap().unwrap_err().retry_after.unwrap().as_millis()
+        })
+    };
+    assert_eq!(hint_ms_after(CutOff, 5), Some(250));
+    assert!((950..=1_000).contains(&hint_ms_after(CutOff, 27).unwrap()));
+    assert_eq!(hint_ms_after(CutOff, 60), Some(2_000));
+    assert_eq!(hint_ms_after(Behind, 2), Some(2_000), "it needs its cores most as it rejoins");
+    hint_ms_after(Open, 2);
+    assert_eq!(hint_ms_after(CutOff, 2), Some(250));
+}
