@@ -122,6 +122,13 @@ at least what the resource was lately seen to do. Capacity served in the worst 3
 | 0.99 | 38% | **54%** |
 | 0.997 | 48% | 45% |
 
+## Resends to a region that is away
+
+On 108 machines, 13,000 clients of a region that was cut off and then catching up made 377 million refused calls in about twenty minutes. The client did honour `retry_after_ms`, and the generator resends refusals only through it.
+But that refusal is `unavailable`, whose hint was always 250 ms, and the client doubles its wait only for `overloaded`. So a call with a timeout of 5 s was sent about 18 times.
+The hint is now a 32nd of the time that the region has been away, between 250 ms and 2 s, which works out at 3 sends. That is arithmetic: the run has not been repeated.
+Doubling in the client would have helped only new clients, and slowed their return after every election. The price is that a caller may learn up to 2.5 s late that a long absence has ended.
+
 ## Not done
 
 Backlogs, seeding and replay still go by credit. Costly queries still restart under larger budgets, and have their own slots and preemption.
