@@ -461,6 +461,7 @@ components:
       unevaluatedProperties: false
       properties:
         reads: {type: array, maxItems: 1000, items: {$ref: "#/components/schemas/Read"}}
+        searches: {type: array, maxItems: 16, items: {$ref: "#/components/schemas/SearchRead"}}
         conditions: {type: array, maxItems: 1000, items: {$ref: "#/components/schemas/Condition"}}
         writes: {type: array, maxItems: 1000, items: {$ref: "#/components/schemas/Update"}}
         id: {$ref: "#/components/schemas/Id"}
@@ -472,6 +473,16 @@ components:
         entity: {$ref: "#/components/schemas/Key"}
         attributes: {$ref: "#/components/schemas/Selection"}
         position: {$ref: "#/components/schemas/Position"}
+    SearchRead:
+      type: object
+      description: The whole result of a search that was made with `for_transaction`. The transaction is rejected if an entity has since entered or left it.
+      required: [attribute, equals, position, hits]
+      additionalProperties: false
+      properties:
+        attribute: {$ref: "#/components/schemas/Name", description: It must be `transactional`.}
+        equals: {$ref: "#/components/schemas/Value"}
+        position: {$ref: "#/components/schemas/Position"}
+        hits: {type: array, maxItems: 1000, items: {$ref: "#/components/schemas/Key"}, description: "Of all pages, in any order. A transaction's searches may have 1,000 in all."}
     Condition:
       oneOf:
         - type: object
@@ -543,6 +554,7 @@ components:
         sort: {$ref: "#/components/schemas/Sort"}
         attributes: {type: array, maxItems: 1024, items: {$ref: "#/components/schemas/Name"}, description: "To be read from each hit, into `values`. A page then has at most 1,000 hits."}
         count: {type: boolean, description: Count the hits of all pages.}
+        for_transaction: {type: boolean, description: "Refuse the search, with the reason, unless its hits can be one of a transaction's `searches`."}
     Filter:
       type: object
       description: "`any_of` needs an `indexed` attribute, and the others an `ordered` one. Only a value of a bound's own kind can meet it."

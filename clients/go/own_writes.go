@@ -85,14 +85,12 @@ func (a *attempt) editsThatCount(field Field) (edits []edit, _ error) {
 				own = append(own, it)
 			}
 		}
-		if own != nil && update.from != nil {
-			pointer, err := a.stored(*update.from)
-			if err != nil {
-				return nil, err
-			}
-			update.entity, _ = pointer.(string)
+		if own == nil {
+			continue
 		}
-		if update.entity != field.Entity {
+		if entity, err := a.target(update); err != nil {
+			return nil, err
+		} else if entity != field.Entity {
 			continue
 		}
 		for _, it := range slices.Backward(own) {
@@ -102,6 +100,16 @@ func (a *attempt) editsThatCount(field Field) (edits []edit, _ error) {
 		}
 	}
 	return edits, nil
+}
+
+// target gives the key that an update writes to, or "" if its pointer holds none.
+func (a *attempt) target(update Update) (string, error) {
+	if update.from == nil {
+		return update.entity, nil
+	}
+	pointer, err := a.stored(*update.from)
+	key, _ := pointer.(string)
+	return key, err
 }
 
 // sum adds as the cluster does: two integers make an integer, and anything else a float.

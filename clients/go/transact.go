@@ -82,6 +82,7 @@ type run struct {
 	// mayBeStale says that the snapshot may predate the transaction. fetches read all that is known.
 	mayBeStale bool
 	fetches    []selection
+	searches   []searchRead
 	// failedFetch is the last error of a read.
 	failedFetch error
 	mayAssume   bool
@@ -147,6 +148,14 @@ func (a *attempt) check() error {
 			return err
 		}
 	}
+	for _, search := range ended.searches {
+		if hits, err := a.fetchHits(search, Latest()); err != nil {
+			return err
+		} else if !slices.Equal(hits, search.hits) {
+			a.start(a.snapshot, a.known, false)
+			return errRunAgain
+		}
+	}
 	for key, view := range ended.seen {
 		if !view.isUnchangedIn(a.known.of(key)) {
 			a.start(a.snapshot, a.known, false)
@@ -199,7 +208,7 @@ func (a *attempt) commit() (Position, error) {
 		hidden = []Condition{All(tests...)}
 	}
 	var reply verdict
-	request := a.client.prepareCommit(a.reads(), slices.Concat(hidden, a.conditions), a.updates, &reply, len(hidden))
+	request := a.client.prepareCommit(a.reads(), a.searchesJSON(), slices.Concat(hidden, a.conditions), a.updates, &reply, len(hidden))
 	request.call.anchor = a.anchor
 	position, err := request.sendOnce(a.ctx)
 	a.anchor = request.call.anchor

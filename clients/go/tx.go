@@ -27,8 +27,8 @@ func Unchecked(ctx context.Context) context.Context { return context.WithValue(c
 // outsideTransaction gives a body that cannot be sent, if ctx is that of a transaction's function.
 func outsideTransaction(ctx context.Context, body object) object {
 	if tx, has := ctx.Value(txKey{}).(*Tx); has && !tx.hasEnded.Load() {
-		return object{"where": invalid("a transaction does not protect a search or a scan, so its hits may have " +
-			"changed by the commit; keep a counter or a list in an entity and read that, or pass Unchecked(ctx)")}
+		return object{"where": invalid("a transaction does not protect the client's search or scan, so its hits may have " +
+			"changed by the commit; use Tx.Search, or pass Unchecked(ctx)")}
 	}
 	return body
 }

@@ -21,7 +21,7 @@ type foundValue struct {
 
 // prepareCommit makes a transaction. Its first `hidden` conditions are the client's own tests of
 // pending values, which the caller knows nothing of.
-func (c *Client) prepareCommit(reads []object, conditions []Condition, updates []Update, reply *verdict, hidden int) *Request[Position] {
+func (c *Client) prepareCommit(reads, searches []object, conditions []Condition, updates []Update, reply *verdict, hidden int) *Request[Position] {
 	var writes []object
 	var key string
 	for _, update := range updates {
@@ -31,6 +31,9 @@ func (c *Client) prepareCommit(reads []object, conditions []Condition, updates [
 		}
 	}
 	body := object{"reads": reads, "conditions": conditionsJSON(conditions), "writes": writes}
+	if searches != nil {
+		body["searches"] = searches
+	}
 	it := &call{client: c, path: "transact", reply: reply, parts: []*part{{body: body, key: key}}}
 	return &Request[Position]{it.withIDs(), func() (Position, error) { return reply.result(hidden) }}
 }

@@ -68,7 +68,7 @@ func (c *Client) PrepareWriteMany(updates []Update, ack Ack) *Request[[]Written]
 
 // PrepareWriteIf is PrepareWrite for WriteIf.
 func (c *Client) PrepareWriteIf(conditions []Condition, updates ...Update) *Request[Position] {
-	return c.prepareCommit(nil, conditions, updates, new(verdict), 0)
+	return c.prepareCommit(nil, nil, conditions, updates, new(verdict), 0)
 }
 
 func (c *Client) plainWrites(path string, updates []Update, ack Ack) *call {

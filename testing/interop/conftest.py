@@ -1,8 +1,9 @@
 import secrets
 
+import httpx
 import pytest
 
-from harness import Cluster, eventually
+from harness import PATIENCE, Cluster, eventually
 from servers import S3, Postgres
 from tools import browser_page
 
@@ -18,6 +19,20 @@ def demo(shared_demo):
     """Nine nodes in three regions, with two stripes. Every test leaves it healed."""
     eventually("the demo is healthy", shared_demo.is_healthy)
     return shared_demo
+
+
+@pytest.fixture(scope="module")
+def trucks(tmp_path_factory):
+    """A demo in which `truck` is indexed, as well as transactional."""
+
+    def can_search(node):
+        url = f"{demo.url(node)}/v1/search"
+        return httpx.post(url, json={"where": {"truck": 0}}, timeout=PATIENCE).is_success
+
+    with Cluster.demo(tmp_path_factory.mktemp("trucks")) as demo:
+        demo.run("index", "add", "truck")
+        eventually("every gateway has the index", lambda: all(map(can_search, demo.nodes)))
+        yield demo
 
 
 @pytest.fixture

@@ -37,9 +37,9 @@ def test_python(demo, monkeypatch):
     exec("".join(examples("docs/guide/python.md", "python")), {})
 
 
-def test_each_recipe_runs_by_itself(demo, monkeypatch):
-    monkeypatch.setenv("EAST", demo.url("east-1"))
-    monkeypatch.setenv("WEST", demo.url("west-1"))
+def test_each_recipe_runs_by_itself(trucks, monkeypatch):
+    monkeypatch.setenv("EAST", trucks.url("east-1"))
+    monkeypatch.setenv("WEST", trucks.url("west-1"))
     opening, *recipes = examples("docs/guide/recipes.md", "python")
     for recipe in reversed(recipes):
         exec(opening + recipe, {})

@@ -213,7 +213,7 @@ impl<'a> State<'a, '_, '_> {
                 FlatTest::Absent | FlatTest::NotEquals(_) | FlatTest::Pending(None)
             ));
         };
-        let equals = |other| compare(found, other).map_or(found == other, Ordering::is_eq);
+        let equals = |other| are_equal(found, other);
         let order = |bound| compare(found, bound).ok_or_else(|| wrong_type(field, found));
         Ok(match test {
             FlatTest::Absent => false,
@@ -283,6 +283,11 @@ fn sum(
 
 fn wrong_type(field: FlatField<'_>, found: ValueRef<'_>) -> Decline {
     Decline::WrongType { field: field.to_field(), found: Some(found.to_owned()) }
+}
+
+/// Integers and floats are compared by value.
+pub(crate) fn are_equal(a: ValueRef<'_>, b: ValueRef<'_>) -> bool {
+    compare(a, b).map_or(a == b, Ordering::is_eq)
 }
 
 /// Orders two numbers exactly, even where a float cannot hold the integer.

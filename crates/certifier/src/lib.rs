@@ -22,6 +22,7 @@ mod filter;
 mod formats;
 mod lookahead;
 mod outcomes;
+mod phantoms;
 mod recent;
 mod screen;
 mod turns;

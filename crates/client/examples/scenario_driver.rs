@@ -141,6 +141,10 @@ async fn steps(client: Client, attempt: &mut Attempt, steps: Json) -> Result<Vec
                 }
                 seen.push(found);
             }
+            "search" => seen.push(json!(attempt.search(key, operand(&step[2])).await?.join(" "))),
+            "meanwhile" => {
+                client.write_if([], [update(key).set(name, operand(&step[3]))]).await?;
+            }
             "overtake" if seen.contains(&step[3]) => {}
             "overtake" => client.write(update(key).set(name, operand(&step[3]))).await.map(drop)?,
             "set" => attempt.write(update(key).set(name, operand(&step[3]))),

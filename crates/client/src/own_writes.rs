@@ -5,9 +5,10 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use meridian_model::query::{Cell, EntityState};
+use meridian_model::query::{Cell, EntityState, SortKey};
 use meridian_model::{
-    Decline, Edit, Field, FieldRef, Key, Name, Position, Selection, Value, WriteIntent, WriteTarget,
+    Decline, Edit, Field, FieldRef, Key, Name, Position, SearchRead, Selection, Value, WriteIntent,
+    WriteTarget,
 };
 
 pub(crate) struct OwnWrites<'a> {
@@ -57,6 +58,30 @@ impl<'a> OwnWrites<'a> {
             cells.extend(stored.cell(attribute).cloned());
         }
         Ok(EntityState { cells, removed_at: stored.removed_at })
+    }
+
+    /// The result of a search of the snapshot, as the writes leave it, in key order.
+    pub(crate) fn hits(&mut self, search: &SearchRead) -> Result<Vec<Key>, Decline> {
+        let SearchRead { attribute, equals, .. } = search;
+        let mut hits = BTreeSet::from_iter(search.hits.iter().cloned());
+        let is_equal = |value: Value| SortKey::of(value.as_ref()) == SortKey::of(equals.as_ref());
+        for WriteIntent { target, remove, edits } in self.writes {
+            let entity = match target {
+                _ if !remove && edits.iter().all(|(name, _)| name != attribute) => continue,
+                WriteTarget::Key(key) => key.clone(),
+                WriteTarget::From(pointer) => match self.look_up(pointer.as_ref()) {
+                    Some(Value::String(key)) => key,
+                    _ => continue,
+                },
+            };
+            let value = self.written(FieldRef { entity: &entity, attribute })?.flatten();
+            _ = if value.is_some_and(is_equal) {
+                hits.insert(entity)
+            } else {
+                hits.remove(&entity)
+            };
+        }
+        Ok(Vec::from_iter(hits))
     }
 
     /// The cluster takes pointers and copies from the state before the transaction. This fills in

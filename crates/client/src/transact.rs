@@ -15,6 +15,8 @@
 //! A run that has seen [pending values](PendingValues) is checked by a transaction instead, however it
 //! has ended. That follows their writers into the log, and lets their chain go on.
 
+mod searches;
+
 use std::collections::VecDeque;
 
 use meridian_model::api::{self, At, Call, CallResponse, Code, Reply};
@@ -43,8 +45,8 @@ tokio::task_local! {
 
 /// A search's hits are not checked at the commit, so a closure must not rely on them unawares.
 pub(crate) fn require_outside_transaction() -> Result<(), Error> {
-    let why = "a transaction does not protect a search, so its hits may have changed by the commit; \
-               keep a counter or a list in an entity and read that, or call `Pages::unchecked`";
+    let why = "a transaction does not protect this search, so its hits may have changed by the commit; \
+               use `Attempt::search`, or call `Pages::unchecked`";
     IN_TRANSACTION.try_with(|()| Err(api::Error::invalid(why).into())).unwrap_or(Ok(()))
 }
 
@@ -77,6 +79,7 @@ pub struct Attempt {
     pending: VecDeque<Step>,
     /// Its next read may bring pending values.
     is_pipelined: bool,
+    may_search: bool,
     assumed: PendingValues,
 }
 
@@ -164,7 +167,7 @@ impl Client {
         freshness: At,
         is_pipelined: bool,
     ) -> Result<Transacted<T>, Error> {
-        let mut attempt = Attempt::new(self);
+        let mut attempt = Attempt { may_search: !is_pipelined, ..Attempt::new(self) };
         let (mut attempts, mut was_rejected) = (0, false);
         loop {
             attempts += 1;
@@ -194,8 +197,7 @@ impl Client {
                     (transaction.conditions, transaction.writes) = Default::default()
                 }
                 Ok(_) | Err(Error::Aborted(_) | Error::Declined { .. }) => {
-                    let holds =
-                        freshness == At::Recent || attempt.check(&transaction.reads).await?;
+                    let holds = freshness == At::Recent || attempt.check(&transaction).await?;
                     let position = attempt.snapshot.unwrap_or_default();
                     if holds {
                         return result.map(|value| Transacted { value, position, attempts });
@@ -303,6 +305,7 @@ impl Attempt {
             transaction: Transaction::default(),
             pending: VecDeque::new(),
             is_pipelined: false,
+            may_search: true,
             assumed: PendingValues::default(),
         }
     }
@@ -368,8 +371,9 @@ impl Attempt {
     }
 
     /// Moves to a snapshot that has everything acked before the transaction began, and returns
-    /// whether these reads find the same there.
-    async fn check(&mut self, reads: &[Read]) -> Result<bool, Error> {
+    /// whether the transaction's reads and searches find the same there.
+    async fn check(&mut self, transaction: &Transaction) -> Result<bool, Error> {
+        let Transaction { reads, searches, .. } = transaction;
         let Some(calls) = self.unchecked.take() else { return Ok(true) };
         let found = |attempt: &Self| {
             Vec::from_iter(reads.iter().map(|Read { entity, attributes, .. }| {
@@ -380,6 +384,11 @@ impl Attempt {
         (self.snapshot, self.known, self.is_pipelined, self.assumed) = Default::default();
         for wanted in calls {
             self.fetch_at(wanted, At::Latest).await?;
+        }
+        for search in searches {
+            if self.fetch_hits(search, At::Latest).await?.hits != search.hits {
+                return Ok(false);
+            }
         }
         Ok(before == found(self))
     }

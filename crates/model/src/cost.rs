@@ -8,12 +8,14 @@
 use crate::api::Call;
 use crate::query::{Query, Search};
 use crate::{
-    Attributes, Changes, Condition, Conflict, Edit, Field, Key, Name, Selection, Test, Transaction,
-    ValueRef, WriteIntent, WriteTarget, limits,
+    Attributes, Changes, Condition, Conflict, Edit, Field, Key, Name, SearchRead, Selection, Test,
+    Transaction, ValueRef, WriteIntent, WriteTarget, limits,
 };
 
 /// Charged for each attribute that is named, written or found: about its size once decoded.
 pub const ATTRIBUTE_OVERHEAD: usize = 96;
+/// Charged for each hit of a transaction's search, besides its key.
+const HIT_OVERHEAD: usize = 32;
 /// From this cost on, a request is *heavy*: it queues with others of its size, and light ones pass
 /// it.
 pub const HEAVY: usize = 16 << 10;
@@ -154,10 +156,21 @@ impl Conflict {
     }
 }
 
+impl SearchRead {
+    fn cost(&self) -> usize {
+        let hits = self.hits.iter().map(|hit| HIT_OVERHEAD + hit.len());
+        let key_scope = self.key_scope.prefixes().iter().map(Key::len);
+        let changed = self.recheck.iter().flat_map(|it| &it.changed).map(Conflict::cost);
+        attribute(&self.attribute, Some(self.equals.as_ref()))
+            + hits.chain(key_scope).chain(changed).sum::<usize>()
+    }
+}
+
 impl Transaction {
     /// Excludes the values that the transaction reads or copies.
     pub fn cost(&self) -> usize {
         let reads = self.reads.iter().map(|it| read(&it.entity, &it.attributes));
+        let reads = reads.chain(self.searches.iter().map(SearchRead::cost));
         let conditions = self.conditions.iter().map(condition);
         let key_scope = self.key_scope.prefixes().iter().map(Key::len);
         reads.chain(conditions).chain(self.writes.iter().map(intent)).chain(key_scope).sum()

@@ -2,7 +2,9 @@
 //!
 //! A gateway computes the fingerprint once, and it is logged with the id. It covers what the
 //! request asks for, and nothing that may change between sends: not the bookmark, the timeout, the
-//! kind of ack, `settled_below`, the token, or the order in which attributes are set.
+//! kind of ack, `settled_below`, the token, or the order in which attributes are set or hits are listed.
+
+use std::collections::BTreeSet;
 
 use serde::{Deserialize, Serialize};
 use sha2::{Digest, Sha256};
@@ -24,13 +26,20 @@ impl Fingerprint {
     }
 
     pub fn of_transaction(id: &RequestId, transaction: &Transaction) -> Self {
-        let Transaction { reads, conditions, writes, key_scope: _ } = transaction;
+        let Transaction { reads, searches, conditions, writes, key_scope: _ } = transaction;
         let writes = writes.iter().map(|WriteIntent { target, remove, edits }| {
             let mut sorted = Vec::from_iter(edits);
             sorted.sort_unstable_by_key(|(name, _)| name);
             (target, remove, sorted)
         });
-        Self::of(&(unscoped(id), reads, conditions, Vec::from_iter(writes)))
+        let request = (unscoped(id), reads, conditions, Vec::from_iter(writes));
+        if searches.is_empty() {
+            return Self::of(&request);
+        }
+        let searches = searches.iter().map(|search| {
+            (&search.attribute, &search.equals, search.position, BTreeSet::from_iter(&search.hits))
+        });
+        Self::of(&(request, Vec::from_iter(searches)))
     }
 
     fn of(request: &impl Serialize) -> Self {

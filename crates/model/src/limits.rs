@@ -22,6 +22,9 @@ pub const ATTRIBUTES: usize = 1_024;
 pub const PARTS: usize = 32_768;
 /// How deeply `all` and `any` may nest.
 pub const CONDITION_DEPTH: usize = 8;
+/// Searches in one transaction, and the hits of all of them together.
+pub const TRANSACTION_SEARCHES: usize = 16;
+pub const TRANSACTION_HITS: usize = 1_000;
 /// Conditions and words in one search.
 pub const SEARCH_TERMS: usize = 32;
 /// The values of all the `any_of` conditions in one search.

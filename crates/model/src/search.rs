@@ -23,6 +23,8 @@ pub struct Search {
     pub attributes: Vec<Name>,
     /// Whether to count the hits of all pages.
     pub count: bool,
+    /// Its hits are to be a [`SearchRead`](crate::SearchRead). It is refused unless they can be.
+    pub for_transaction: bool,
 }
 
 impl Search {

@@ -1,24 +1,76 @@
 //! What a transaction asks for.
 //!
-//! It commits at its position if nothing in `reads` was written since it was read and every
-//! condition holds. Changes to one attribute apply in turn. Conditions, [`WriteTarget::From`] and
+//! It commits at its position if nothing in `reads` was written since it was read, its `searches` would
+//! find the same, and every condition holds.
+//!
+//! Changes to one attribute apply in turn. Conditions, [`WriteTarget::From`] and
 //! [`Edit::Copy`] see the state just before that position, except in [`Condition::AfterWrites`].
 
+use std::borrow::Cow;
 use std::cell::Cell;
 use std::collections::BTreeSet;
 
-use serde::{Deserialize, Deserializer, Serialize, de};
+use serde::{Deserialize, Deserializer, Serialize, Serializer, de};
 
-use crate::{Decline, Field, FieldRef, Key, KeyScope, Name, Position, Selection, Value, limits};
+use crate::{
+    Decline, Field, FieldRef, Key, KeyScope, Name, Position, SearchRead, Selection, Value, limits,
+};
 
-#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Deserialize)]
+#[serde(from = "StoredTransaction<'_>")]
 pub struct Transaction {
     pub reads: Vec<Read>,
+    pub searches: Vec<SearchRead>,
     pub conditions: Vec<Condition>,
     /// Applied in order.
     pub writes: Vec<WriteIntent>,
     /// Where a [`WriteTarget::From`] may point. Any other value is not a key, to this transaction.
     pub key_scope: KeyScope,
+}
+
+/// A [`Transaction`] as it is encoded. One with no searches takes no bytes for them.
+#[derive(Serialize, Deserialize)]
+#[serde(rename = "Transaction")]
+struct StoredTransaction<'a> {
+    reads: Cow<'a, [Read]>,
+    conditions: Cow<'a, [Condition]>,
+    writes: Cow<'a, [WriteIntent]>,
+    key_scope: ScopeAndSearches<'a>,
+}
+
+/// The first two are also how records from before searches have a [`KeyScope`].
+#[derive(Serialize, Deserialize)]
+enum ScopeAndSearches<'a> {
+    Unrestricted,
+    Prefixes(Cow<'a, [Key]>),
+    Searching(Cow<'a, KeyScope>, Cow<'a, [SearchRead]>),
+}
+
+impl From<StoredTransaction<'_>> for Transaction {
+    fn from(stored: StoredTransaction<'_>) -> Self {
+        let (key_scope, searches) = match stored.key_scope {
+            ScopeAndSearches::Unrestricted => (KeyScope::Unrestricted, Vec::new()),
+            ScopeAndSearches::Prefixes(prefixes) => {
+                (KeyScope::Prefixes(prefixes.into()), Vec::new())
+            }
+            ScopeAndSearches::Searching(scope, searches) => (scope.into_owned(), searches.into()),
+        };
+        let (reads, conditions) = (stored.reads.into(), stored.conditions.into());
+        Self { reads, searches, conditions, writes: stored.writes.into(), key_scope }
+    }
+}
+
+impl Serialize for Transaction {
+    fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
+        let Self { reads, searches, conditions, writes, key_scope } = self;
+        let key_scope = match (key_scope, &searches[..]) {
+            (KeyScope::Unrestricted, []) => ScopeAndSearches::Unrestricted,
+            (KeyScope::Prefixes(prefixes), []) => ScopeAndSearches::Prefixes(prefixes[..].into()),
+            _ => ScopeAndSearches::Searching(Cow::Borrowed(key_scope), searches.into()),
+        };
+        let (reads, conditions, writes) = (reads.into(), conditions.into(), writes.into());
+        StoredTransaction { reads, conditions, writes, key_scope }.serialize(serializer)
+    }
 }
 
 /// One item of the read set: these attributes, as read from the snapshot at `position`.
@@ -91,6 +143,12 @@ pub enum Edit {
 }
 
 impl Transaction {
+    /// Where each of its reads and searches was made.
+    pub fn positions(&self) -> impl Iterator<Item = Position> {
+        let searches = self.searches.iter().map(|search| search.position);
+        self.reads.iter().map(|read| read.position).chain(searches)
+    }
+
     /// Chains each add to the earlier changes that may be to its attribute. A gateway calls this
     /// after it has taken the request's fingerprint, and before it logs the transaction.
     ///

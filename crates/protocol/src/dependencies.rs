@@ -5,7 +5,7 @@
 
 use meridian_model::{Attributes, Position};
 
-use crate::flat::{FlatRead, FlatTransaction};
+use crate::flat::{FlatRead, FlatSearch, FlatTransaction};
 use crate::planted::Bug;
 
 /// Which of a transaction's dependencies a probe is for.
@@ -48,7 +48,15 @@ impl FlatTransaction<'_> {
 
     /// The oldest position that the transaction depends on; `None` if it reads nothing.
     pub fn base(&self) -> Option<Position> {
-        self.reads.iter().map(|read| self.checked_through(read)).chain(self.inputs_at()).min()
+        let reads = self.reads.iter().map(|read| self.checked_through(read));
+        let searches = self.searches.iter().map(FlatSearch::checked_through);
+        reads.chain(searches).chain(self.inputs_at()).min()
+    }
+
+    /// Where each of its reads and searches was made.
+    #[inline]
+    pub fn positions(&self) -> impl Iterator<Item = Position> {
+        self.reads.iter().map(|it| it.position).chain(self.searches.iter().map(|it| it.position))
     }
 
     /// In the order of their kinds.

@@ -6,7 +6,8 @@
 use std::time::Duration;
 
 use meridian_model::api::IdempotencyKey;
-use meridian_model::{Field, Position, Value, codec};
+use meridian_model::query::SortKey;
+use meridian_model::{Field, Position, SearchRead, Value, codec};
 use serde::{Deserialize, Serialize};
 
 use crate::CorrelationId;
@@ -30,6 +31,16 @@ pub struct WaitQueueId(u64);
 impl WaitQueueId {
     pub fn of(field: &Field) -> Self {
         Self(codec::fingerprint(field))
+    }
+
+    /// The queue of those who search for one value and may change the result. Its hash has only 32
+    /// bits, which tells it from a field's.
+    pub fn of_search(SearchRead { attribute, equals, .. }: &SearchRead) -> Self {
+        Self(codec::fingerprint(&(attribute, SortKey::of(equals.as_ref()))) >> u32::BITS)
+    }
+
+    pub fn is_of_search(self) -> bool {
+        self.0 >> u32::BITS == 0
     }
 }
 
@@ -57,6 +68,10 @@ pub struct TurnClaim {
 }
 
 impl TurnClaim {
+    pub fn new(wait_queue: WaitQueueId, turn: TurnUse, timeout: Duration) -> Self {
+        Self { wait_queue, turn, timeout_ms: timeout.as_millis().try_into().unwrap_or(u16::MAX) }
+    }
+
     pub fn timeout(self) -> Duration {
         Duration::from_millis(self.timeout_ms.into())
     }

@@ -41,6 +41,10 @@ def run_steps(client: Client, attempt: Attempt, steps: list[list[Any]]) -> list[
                 raise Aborted
             case "overtake", key, name, value if value not in seen:
                 client.write(update(key).set({name: value}))
+            case "search", name, value:
+                seen.append(" ".join(attempt.search({name: decode(value)})))
+            case "meanwhile", key, name, value:
+                client.write_if([], [update(key).set({name: decode(value)})])
             case "set", key, name, value:
                 attempt.write(update(key).set({name: decode(value)}))
             case "add", key, name, amount:

@@ -6,8 +6,8 @@
 use std::time::Duration;
 
 use meridian_sim::{
-    CHAINS, CROWDS, Contention, ContentionFault, ContentionResult, RetryPolicy, assert_sweep,
-    contention,
+    CHAINS, CROWDS, Contention, ContentionFault, ContentionResult, PHANTOMS, RetryPolicy,
+    assert_sweep, boarding, contention,
 };
 
 fn storm() -> Contention {
@@ -116,4 +116,23 @@ fn callers_who_are_too_slow_for_a_hand_off_commit_no_fewer_in_chains_than_by_tur
     let [by_turns, in_chains] =
         [storm(), chained(0)].map(|it| contention(1, Contention { think, length, ..it }).unwrap());
     assert!(in_chains.committed() >= by_turns.committed(), "{in_chains:?}, {by_turns:?}");
+}
+
+/// The oracle fails the run at any rejection whose search would still have found the same.
+#[test]
+fn thirty_callers_in_three_regions_who_board_by_search_never_pass_the_limit() {
+    let (callers, capacity) = (30, 40);
+    for seed in 1..=3 {
+        let result = boarding(seed, callers, capacity).unwrap();
+        println!("{result:?}");
+        assert_eq!(result.boarded.iter().sum::<usize>(), capacity);
+        assert!(result.boarded.iter().all(|it| *it >= capacity / 5), "a region starved");
+        // One rejection queues a caller for each container, and for its last look.
+        assert!(result.rejections <= 2 * (capacity + callers), "a retry storm");
+    }
+}
+
+#[test]
+fn transactions_that_search_get_right_verdicts_through_every_kind_of_fault() {
+    assert_sweep(PHANTOMS..PHANTOMS + 16, &["verdict: rejected", "turn: taken"]);
 }

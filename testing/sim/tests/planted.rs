@@ -6,8 +6,8 @@ use std::{iter, thread};
 
 use meridian_protocol::planted::{Bug, plant};
 use meridian_sim::{
-    CHAINS, CHANGES, DEPOSED_LEADERS, DISASTERS, Detail, FORGETFUL, LAGS, REPLACEMENTS, RESHARDS,
-    ROLLBACKS, RUNS, SNAPSHOTS, erosions, run,
+    CHAINS, CHANGES, DEPOSED_LEADERS, DISASTERS, Detail, FORGETFUL, LAGS, PHANTOMS, REPLACEMENTS,
+    RESHARDS, ROLLBACKS, RUNS, SNAPSHOTS, erosions, run,
 };
 
 /// A small part of the sweep that every change must pass. The search stops at the first catch.
@@ -48,6 +48,21 @@ fn an_ack_before_the_sync() {
 #[test]
 fn a_run_of_writes_paced_one_by_one() {
     assert_caught_from(RUNS, Bug::SplitRuns, "out of the call's order");
+}
+
+#[test]
+fn a_search_whose_entrants_are_ignored() {
+    assert_caught_from(PHANTOMS, Bug::IgnoreEntrants, "the certifier says Ok(Committed");
+}
+
+#[test]
+fn a_search_that_is_rejected_for_a_hit_which_kept_its_value() {
+    assert_caught_from(PHANTOMS, Bug::RejectRewrittenHits, "a serial scan Ok(Committed");
+}
+
+#[test]
+fn an_old_search_whose_repeat_is_ignored() {
+    assert_caught_from(PHANTOMS, Bug::IgnoreSearchRecheck, "wrong verdict");
 }
 
 #[test]

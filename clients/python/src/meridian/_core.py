@@ -237,9 +237,13 @@ class Core(Generic[Http, Permits]):
         )
 
     def _commit(
-        self, reads: list[Json], conditions: list[Json], writes: list[Json]
+        self,
+        reads: list[Json],
+        conditions: list[Json],
+        writes: list[Json],
+        searches: list[Json] | None = None,
     ) -> PreparedRequest[Outcome]:
-        body = {"reads": reads, "conditions": conditions, "writes": writes}
+        body = given(reads=reads, conditions=conditions, writes=writes, searches=searches or None)
         return PreparedRequest(self._session, "transact", body, parse_outcome)
 
     def _read(

@@ -23,6 +23,10 @@ class Unchanged(Enum):
 UNCHANGED = Unchanged.UNCHANGED
 
 
+def _edits_of(attribute: str, write: Json) -> list[str]:
+    return [kind for kind in ("set", "add", "copy") if attribute in write.get(kind, ())]
+
+
 class OwnWrites:
     def __init__(
         self, writes: list[Json], stored: Callable[[str, str], Value | None], snapshot: int
@@ -45,6 +49,19 @@ class OwnWrites:
             if value is not None:
                 found[name] = value
         return found
+
+    def hits(self, search: Json) -> list[str]:
+        """The result of a search of the snapshot, as the writes leave it, in key order."""
+        attribute, wanted, hits = search["attribute"], decode(search["equals"]), {*search["hits"]}
+        for write in self._writes:
+            may_change = write.get("remove") or _edits_of(attribute, write)
+            if may_change and isinstance(entity := self._target(write), str):
+                value = self._written(entity, attribute)
+                if value == wanted and isinstance(value, bool) == isinstance(wanted, bool):
+                    hits.add(entity)
+                else:
+                    hits.discard(entity)
+        return sorted(hits)
 
     def resolve(self, update: Update) -> list[Json]:
         """The writes to send for the next update.
@@ -78,7 +95,7 @@ class OwnWrites:
         value: Value | Unchanged | None = UNCHANGED
         amounts = []
         for write in reversed(self._writes):
-            kinds = [kind for kind in ("set", "add", "copy") if attribute in write.get(kind, ())]
+            kinds = _edits_of(attribute, write)
             if not (kinds or write.get("remove")) or self._target(write) != entity:
                 continue
             if kinds == ["set"]:

@@ -307,3 +307,11 @@ class Attempt(BaseAttempt):
     ) -> Snapshot:
         """A write to any attribute read is a conflict, so name only those that matter."""
         return self._client._run(self._read(entities, attributes))
+
+    def search(self, where: Where | None = None, text: str = "") -> list[str]:
+        """The keys of all the entities that have one value of one attribute, in order.
+
+        That must be both indexed and transactional, and any other search is `Invalid`. It is a
+        conflict if another transaction adds an entity to the result, or takes one out.
+        """
+        return self._client._run(self._search(where, text))

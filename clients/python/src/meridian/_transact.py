@@ -29,6 +29,7 @@ from ._core import Core, given, listed
 from ._errors import Contended, DeclinedError, Denied, Error, Invalid, Refused, TooOld, Unknown
 from ._own_writes import OwnWrites
 from ._resend import PreparedRequest, Steps
+from ._search import Where, encode_where
 from ._types import (
     Committed,
     Conflict,
@@ -50,6 +51,9 @@ from ._updates import Condition, Update
 _PIPELINED_RUNS = 3
 """Later runs take no pending values, so that others' failures cannot use up the attempts."""
 
+_MOST_HITS = 1_000
+"""The cluster takes no more with one transaction."""
+
 _ATTEMPT: ContextVar["BaseAttempt | None"] = ContextVar("attempt", default=None)
 
 
@@ -57,9 +61,8 @@ def require_outside_transaction() -> None:
     """A search's hits are not checked at the commit, so a function must not trust them."""
     if (attempt := _ATTEMPT.get()) and attempt._is_running:
         raise Invalid(
-            "a transaction does not protect a search or a scan, so its hits may have changed by "
-            "the commit; "
-            "keep a counter or a list in an entity and read that, or pass unchecked=True"
+            "a transaction does not protect the client's search or scan, so its hits may have "
+            "changed by the commit; use the attempt's own `search`, or pass unchecked=True"
         )
 
 
@@ -152,6 +155,8 @@ class BaseAttempt:
             [] if snapshot is None else None
         )
         """The calls that read `_known`, if the snapshot may predate the transaction."""
+        self._searches: dict[str, Json] = {}
+        """As the transaction lists them, by their questions."""
         self._conditions: list[Json] = []
         self._writes: list[Json] = []
         self._pending: deque[Condition | Update] = deque()
@@ -194,9 +199,8 @@ class BaseAttempt:
         unknown = [key for key in keys if not self._knows(key, names)]
         # The first read to be answered chooses the snapshot. One that raced it is asked again.
         while unknown or self._snapshot is None:
-            at = given(latest=latest or None) if self._snapshot is None else {"at": self._snapshot}
             pipelined = given(pipelined=self._may_assume or None)
-            prepared = self._client._read(unknown, names, at | pipelined)
+            prepared = self._client._read(unknown, names, self._at(latest) | pipelined)
             found = yield from self._deliver(prepared)
             self._require_unended()
             if self._snapshot in (None, found.position):
@@ -206,6 +210,41 @@ class BaseAttempt:
                 assert prepared._answer is not None
                 self._learn(found, names, prepared._answer.get("pending", []))
         return self._snapshot
+
+    def _search(self, where: Where | None, text: str) -> Steps[list[str]]:
+        self._require_unended()
+        if self._is_pipelined:
+            raise Invalid(
+                "a pipelined transaction cannot search, since the index has no pending values"
+            )
+        yield from self._take_pending()
+        question: Json = {"where": encode_where(where), "text": text}
+        if (key := repr(question)) not in self._searches:
+            # The cluster refuses any question that is not for one value of one attribute.
+            hits = yield from self._fetch_hits(question)
+            [(name, value)] = question["where"].items()
+            found = {"position": self._snapshot, "hits": hits}
+            self._searches[key] = {"attribute": name, "equals": value, **found}
+        return (yield from self._with_own_writes(lambda own: own.hits(self._searches[key])))
+
+    def _fetch_hits(self, question: Json, latest: bool = False) -> Steps[list[str]]:
+        """All of them, in order. If a read chooses another snapshot meanwhile, it starts again."""
+        hits: list[str] = []
+        page = None
+        while True:
+            fields = given(for_transaction=True, limit=_MOST_HITS + 1, page=page)
+            body = question | fields | self._at(latest)
+            found = yield from self._deliver(self._client._search(body, None))
+            self._require_unended()
+            if self._snapshot in (None, found.position):
+                self._snapshot, hits, page = found.position, hits + found.items, found.next
+                if len(hits) > _MOST_HITS:
+                    raise Invalid(f"a transaction's search may have at most {_MOST_HITS} hits")
+                if page is None:
+                    return sorted(hits)
+
+    def _at(self, latest: bool) -> Json:
+        return given(latest=latest or None) if self._snapshot is None else {"at": self._snapshot}
 
     def _learn(self, found: Snapshot, names: list[str] | None, pending: list[Json]) -> None:
         """What the run has read already must not change under it."""
@@ -284,13 +323,18 @@ class BaseAttempt:
     def _check(self) -> Steps[bool]:
         """Whether a run with nothing to commit stands. If it does not, the next is ready."""
         calls, self._unchecked = self._unchecked, None
-        if self._recent or not calls:
+        if self._recent or calls is None or not (calls or self._searches):
             return True
         self._snapshot, self._known, self._may_assume, self._assumed = None, {}, False, {}
         for keys, names in calls:
-            position = yield from self._fetch(keys, names, latest=True)
-        if all(view.is_unchanged_in(self._known[key]) for key, view in self._seen.items()):
+            yield from self._fetch(keys, names, latest=True)
+        stands = all(view.is_unchanged_in(self._known[key]) for key, view in self._seen.items())
+        for search in self._searches.values():
+            question = {"where": {search["attribute"]: search["equals"]}}
+            stands = stands and search["hits"] == (yield from self._fetch_hits(question, True))
+        if stands:
             return True
+        position = self._snapshot or 0
         if self._is_exhausted():
             raise Contended(self._runs, Expired(position))
         self._runs += 1
@@ -339,7 +383,8 @@ class BaseAttempt:
     def _commit(self) -> Steps[int | None]:
         """Returns the position; or `None`, with the next run ready."""
         own = [{"all": tests}] if (tests := self._assumptions()) else []
-        prepared = self._client._commit([*self._reads()], own + self._conditions, self._writes)
+        reads, searches = [*self._reads()], [*self._searches.values()]
+        prepared = self._client._commit(reads, own + self._conditions, self._writes, searches)
         if own:
             prepared._parse = _parse_hiding_assumption
         try:
@@ -359,7 +404,7 @@ class BaseAttempt:
         if isinstance(outcome, Rejected) and _lists_every_change(outcome) and not self._assumed:
             # The list covers only what this run read. An entity's removal comes first in it.
             for conflict in outcome.conflicts:
-                self._seen[conflict.entity].correct(conflict)
+                self._seen.get(conflict.entity, _View()).correct(conflict)
             self._start(outcome.position, self._seen)
         else:
             self._start(None, {}, isinstance(outcome, Rejected))

@@ -12,7 +12,9 @@ use serde::Deserialize;
 
 use super::search::{SortJson, WhereJson, conditions};
 use super::strict::{BoundedList, ByName, Scalar, StrictObject, items, parse};
-use super::transaction::{AttributeNames, ConditionJson, IntentJson, ReadJson, objects, selection};
+use super::transaction::{
+    AttributeNames, ConditionJson, IntentJson, ReadJson, SearchReadJson, objects, selection,
+};
 use crate::snapshot;
 use crate::watch::{self, Start, WatchCursor};
 
@@ -187,6 +189,7 @@ fn writes(body: WritesBody) -> Result<CallRequest, Error> {
 
 body!(TransactBody {
     reads: Option<BoundedList<StrictObject<ReadJson>>>,
+    searches: Option<BoundedList<StrictObject<SearchReadJson>, { limits::TRANSACTION_SEARCHES }>>,
     conditions: Option<BoundedList<ConditionJson>>,
     writes: Option<BoundedList<StrictObject<IntentJson>>>,
     id: Option<StrictObject<RequestIdJson>>,
@@ -195,6 +198,7 @@ body!(TransactBody {
 fn transact(body: TransactBody) -> Result<CallRequest, Error> {
     let transaction = Transaction {
         reads: objects(body.reads),
+        searches: objects(body.searches),
         conditions: items(body.conditions).map(|condition| condition.0).collect(),
         writes: objects(body.writes),
         ..Default::default()
@@ -240,6 +244,7 @@ body!(SearchBody {
     sort: Option<StrictObject<SortJson>>,
     attributes: AttributeNames,
     count: Option<bool>,
+    for_transaction: Option<bool>,
     limit: Option<u32>,
     page: Option<String>,
     at: Option<u64>,
@@ -255,6 +260,7 @@ fn search(body: SearchBody) -> Result<CallRequest, Error> {
             sort: body.sort.map(Into::into),
             attributes: items(body.attributes).collect(),
             count: body.count == Some(true),
+            for_transaction: body.for_transaction == Some(true),
             ..conditions(body.r#where)
         },
         limit: body.limit.unwrap_or(limits::DEFAULT_PAGE),

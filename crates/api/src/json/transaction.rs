@@ -1,8 +1,8 @@
 //! Reads the parts of a transaction.
 
 use meridian_model::{
-    Condition, Edit, Field, Key, Name, Position, Read, Selection, Test, WriteIntent, WriteTarget,
-    limits,
+    Condition, Edit, Field, Key, Name, Position, Read, SearchRead, Selection, Test, WriteIntent,
+    WriteTarget, limits,
 };
 use serde::{Deserialize, Deserializer, de};
 use serde_json::value::RawValue;
@@ -26,6 +26,21 @@ pub(super) struct ReadJson {
 impl From<ReadJson> for Read {
     fn from(ReadJson { entity, attributes, position }: ReadJson) -> Self {
         Self { entity, attributes: selection(attributes), position }
+    }
+}
+
+#[derive(Deserialize)]
+#[serde(deny_unknown_fields)]
+pub(super) struct SearchReadJson {
+    attribute: Name,
+    equals: Scalar,
+    position: Position,
+    hits: BoundedList<Key, { limits::TRANSACTION_HITS }>,
+}
+
+impl From<SearchReadJson> for SearchRead {
+    fn from(SearchReadJson { attribute, equals, position, hits }: SearchReadJson) -> Self {
+        Self::new(attribute, equals.0, position, hits.0)
     }
 }
 
@@ -144,6 +159,8 @@ fn target<'de, D: Deserializer<'de>>(deserializer: D) -> Result<WriteTarget, D::
     })
 }
 
-pub(super) fn objects<J, T: From<J>>(list: Option<BoundedList<StrictObject<J>>>) -> Vec<T> {
+pub(super) fn objects<J, T: From<J>, const MOST: usize>(
+    list: Option<BoundedList<StrictObject<J>, MOST>>,
+) -> Vec<T> {
     items(list).map(|object| object.0.into()).collect()
 }

@@ -13,6 +13,7 @@ use super::codec::{
     Decoded, FieldBudget, ProtoField, ProtoMessage, ProtoReader, ProtoWriter, encoded_as, invalid,
     message,
 };
+use super::transaction::read_set;
 use crate::watch::{Start, WatchCursor};
 
 /// The number of each call in `Request`, which is also that of its reply in `Response`.
@@ -130,15 +131,26 @@ fn write_call(call: &Call, out: &mut ProtoWriter<'_>) {
         }
         Call::Writes { writes, ack } => out.put(1, writes).put(3, ack),
         Call::Transact { idempotency_key, transaction } => {
-            let Transaction { reads, conditions, writes, key_scope: _ } = transaction;
-            out.put(1, reads).put(2, conditions).put(3, writes).put(12, idempotency_key)
+            let Transaction { reads, searches, conditions, writes, key_scope: _ } = transaction;
+            out.put(1, reads).put(1, searches);
+            out.put(2, conditions).put(3, writes).put(12, idempotency_key)
         }
         Call::Read { entities, at } => out.put(1, entities).put(2, at),
         Call::PipelinedRead { entities, at } => out.put(1, entities).put(2, at).put(3, &true),
         Call::Search { search, limit, page, at } => {
-            let Search { equals, text, key_scope: _, filters, sort, attributes, count } = search;
+            let Search {
+                equals,
+                text,
+                key_scope: _,
+                filters,
+                sort,
+                attributes,
+                count,
+                for_transaction,
+            } = search;
             out.put(1, equals).put(2, text).put(3, limit).put(4, page).put(5, at);
-            out.put(6, filters).put(7, sort).put(8, attributes).put(9, &count.then_some(true))
+            out.put(6, filters).put(7, sort).put(8, attributes).put(9, &count.then_some(true));
+            out.put(10, &for_transaction.then_some(true))
         }
         Call::History { entity, limit, page, at } => {
             out.put(1, entity).put(2, limit).put(3, page).put(4, at)
@@ -161,8 +173,8 @@ fn read_request(number: usize, it: &ProtoReader<'_>) -> Decoded<CallRequest> {
         WRITE => PlainWrite::read(it)?.into_call(it.get(3)?),
         WRITES => Call::Writes { writes: it.get(1)?, ack: it.get(3)? },
         TRANSACT => {
-            let (reads, conditions, writes) = (it.get(1)?, it.get(2)?, it.get(3)?);
-            let transaction = Transaction { reads, conditions, writes, key_scope };
+            let ((reads, searches), conditions, writes) = (read_set(it)?, it.get(2)?, it.get(3)?);
+            let transaction = Transaction { reads, searches, conditions, writes, key_scope };
             Call::Transact { idempotency_key: it.get(12)?, transaction }
         }
         READ => Call::read(it.get(1)?, it.get(2)?, it.get(3)?),
@@ -175,6 +187,7 @@ fn read_request(number: usize, it: &ProtoReader<'_>) -> Decoded<CallRequest> {
                 sort: it.get(7)?,
                 attributes: it.get(8)?,
                 count: it.get(9)?,
+                for_transaction: it.get(10)?,
             };
             Call::Search { search, limit: limit(3)?, page: it.get(4)?, at: it.get(5)? }
         }

@@ -1,8 +1,8 @@
 //! The messages of `transaction.proto`.
 
 use meridian_model::{
-    Condition, Conflict, Decline, Edit, Field, Name, Outcome, Position, Read, Test, Value,
-    WriteIntent, WriteTarget,
+    Condition, Conflict, Decline, Edit, Field, Name, Outcome, Position, Read, SearchRead, Test,
+    Value, WriteIntent, WriteTarget,
 };
 
 use super::codec::{Decoded, ProtoMessage, ProtoReader, ProtoWriter, invalid, message};
@@ -11,6 +11,56 @@ message!(Read { entity = 1, attributes = 2, position = 3 });
 message!(Conflict { entity = 1, attribute = 2, overtaken_at = 3, value = 4 });
 // `Found`.
 message!((field: Field = 1, value: Option<Value> = 2));
+
+/// A `Read` that has a `search`. It names no entity, so a gateway from before searches refuses it.
+impl ProtoMessage<'_> for SearchRead {
+    fn write(&self, out: &mut ProtoWriter<'_>) {
+        out.put(3, &self.position).embed(4, |out| {
+            _ = out.put(1, &self.attribute).put(2, &self.equals).put(3, &self.hits);
+        });
+    }
+
+    fn read(read: &ProtoReader<'_>) -> Decoded<Self> {
+        if read.has(1) || read.has(2) {
+            return invalid("a read with a `search` has no `entity` or `attributes`");
+        }
+        read.embedded(4, |it| Ok(Self::new(it.get(1)?, it.get(2)?, read.get(3)?, it.get(3)?)))
+    }
+}
+
+/// A `Read` of either kind.
+enum AnyRead {
+    Entity(Read),
+    Search(Box<SearchRead>),
+}
+
+impl ProtoMessage<'_> for AnyRead {
+    fn write(&self, out: &mut ProtoWriter<'_>) {
+        match self {
+            Self::Entity(read) => read.write(out),
+            Self::Search(search) => search.write(out),
+        }
+    }
+
+    fn read(read: &ProtoReader<'_>) -> Decoded<Self> {
+        match read.has(4) {
+            true => SearchRead::read(read).map(|search| Self::Search(search.into())),
+            false => Read::read(read).map(Self::Entity),
+        }
+    }
+}
+
+/// The `reads` of a `TransactRequest`, by kind.
+pub(super) fn read_set(request: &ProtoReader<'_>) -> Decoded<(Vec<Read>, Vec<SearchRead>)> {
+    let (mut reads, mut searches) = (Vec::new(), Vec::new());
+    for read in request.each(1) {
+        match read? {
+            AnyRead::Entity(read) => reads.push(read),
+            AnyRead::Search(search) => searches.push(*search),
+        }
+    }
+    Ok((reads, searches))
+}
 
 impl ProtoMessage<'_> for Condition {
     fn write(&self, out: &mut ProtoWriter<'_>) {

@@ -1,5 +1,5 @@
 //! The certifier's conflict index: the writes of the transactions in the conflict window, searchable
-//! by entity and by field.
+//! by entity, by field and by value.
 //!
 //! **What a search finds, and what it is charged, depend only on the writes to its entity after its
 //! position.** So they are the same whatever else an index holds, and whenever it started.
@@ -8,18 +8,20 @@ mod arena;
 mod pages;
 #[cfg(test)]
 mod tests;
+mod values;
 
 use std::collections::BTreeSet;
 use std::hash::BuildHasher;
 use std::hint::black_box;
 
 use foldhash::fast::RandomState;
-use meridian_model::{Changes, Field, Position, ValueRef, codec, cost};
+use meridian_model::{Changes, Conflict, Field, Position, ValueRef, codec, cost};
 use meridian_protocol::dependencies::Dependency;
 use meridian_protocol::flat::{FlatWrite, Rows};
 
 use self::arena::{Arena, Place};
 use self::pages::{Number, Pages};
+use self::values::ValueIndex;
 use crate::budget::{BudgetExceeded, TransactionBudget};
 
 /// Nearly every search goes back a fraction of a second, in which fewer writes than this arrive. So
@@ -68,6 +70,17 @@ pub(crate) struct FoundWrite<'a> {
     pub value: Option<ValueRef<'a>>,
 }
 
+impl FoundWrite<'_> {
+    pub(crate) fn to_conflict(self, entity: &str) -> Conflict {
+        Conflict {
+            entity: entity.into(),
+            attribute: self.attribute.map(Into::into),
+            overtaken_at: self.position,
+            value: self.value.map(ValueRef::to_owned),
+        }
+    }
+}
+
 /// A key, with its hash.
 #[derive(Clone, Copy)]
 struct Entity<'a> {
@@ -96,6 +109,7 @@ pub(crate) struct RecentWrites {
     write_heads: Box<[ChainPointer]>,
     fields: Pages<FieldLink>,
     field_heads: Box<[Number]>,
+    values: ValueIndex,
     hasher: RandomState,
     /// Tests clear some, so that hashes collide.
     hash_bits: u64,
@@ -103,10 +117,19 @@ pub(crate) struct RecentWrites {
 
 impl Default for RecentWrites {
     fn default() -> Self {
-        let (encodings, writes, fields, hasher) = Default::default();
+        let (encodings, writes, fields, values, hasher) = Default::default();
         let write_heads = vec![ChainPointer::default(); CHAINS].into();
         let field_heads = vec![0; 2 * CHAINS].into();
-        Self { encodings, writes, write_heads, fields, field_heads, hasher, hash_bits: u64::MAX }
+        Self {
+            encodings,
+            writes,
+            write_heads,
+            fields,
+            field_heads,
+            values,
+            hasher,
+            hash_bits: u64::MAX,
+        }
     }
 }
 
@@ -146,6 +169,7 @@ impl RecentWrites {
     pub(crate) fn forget_through(&mut self, through: Position) {
         let last = self.writes.last_where(|link| link.position <= through);
         self.writes.forget_through(last);
+        self.values.forget_through(last);
         self.fields.forget_through(self.fields.last_where(|link| link.write <= last));
         self.encodings.keep_from(self.writes.get(last + 1).map(|link| link.place));
     }

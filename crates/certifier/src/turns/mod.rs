@@ -8,6 +8,9 @@
 //! Callers who read a whole entity reject each other whichever attributes they write. So conflicts
 //! are counted for each entity too, as for a field named [`WHOLE_ENTITY`].
 //!
+//! Callers who search for one value, and may change the result, have a queue too. A verdict does not say
+//! what was searched for, so they always claim that queue, and it begins with the first one's rejection.
+//!
 //! Callers who accept values that have yet to commit share a turn: see [`chain`].
 //!
 //! Blind writers take no turns. They are [paused](pause) while readers starve, or while a turn that
@@ -30,7 +33,7 @@ use meridian_protocol::flat::{FlatTransaction, FlatVerdict, FlatVerdictBatch, Pa
 use meridian_protocol::records::ReplyTo;
 use meridian_protocol::status::Hotspot;
 use meridian_protocol::turns::{
-    LONGEST_READ_WAIT, TurnRequest, TurnSignal, TurnUse, WHOLE_ENTITY, WaitQueueId,
+    LONGEST_READ_WAIT, TurnClaim, TurnRequest, TurnSignal, TurnUse, WHOLE_ENTITY, WaitQueueId,
 };
 
 use self::chain::Chain;
@@ -156,6 +159,9 @@ impl TurnScheduler {
         for verdict in &batch.verdicts {
             self.count_conflicts(at, verdict, certifier);
             if let Some(claim) = verdict.caller.turn_claim {
+                if claim.wait_queue.is_of_search() {
+                    self.count_search_conflict(claim.wait_queue, verdict);
+                }
                 let Some(entry) = self.fields.get_mut(&claim.wait_queue) else {
                     self.release(verdict);
                     continue;
@@ -231,7 +237,10 @@ impl TurnScheduler {
         // A resend must get its first outcome, however long the queue is.
         let is_resend = key.is_some_and(|key| certifier.first_outcome(key).is_some());
         let Some(entry) = self.fields.get_mut(&request.wait_queue).filter(|_| !is_resend) else {
-            return self.signals.push((gateway, request.correlation_id, TurnSignal::Enter(None)));
+            // Any number of others may be on their way, so it may have to wait for all of its time.
+            let claim = (request.wait_queue.is_of_search() && !is_resend)
+                .then(|| TurnClaim::new(request.wait_queue, TurnUse::None, request.timeout));
+            return self.signals.push((gateway, request.correlation_id, TurnSignal::Enter(claim)));
         };
         if !entry.queue.request_turn(at, gateway, request, &mut self.signals) {
             entry.refusals.add();
@@ -370,6 +379,19 @@ impl TurnScheduler {
                 self.count_conflict(whole.clone(), (last, *position), false);
                 self.watch_readers(at, &whole, (last, *position));
             }
+        }
+    }
+
+    /// A search's queue has no field, so it is never named as hot, and pauses no writer.
+    fn count_search_conflict(&mut self, id: WaitQueueId, verdict: &FlatVerdict) {
+        if let Ok(Outcome::Rejected { position, conflicts, .. }) = &verdict.result
+            && *position == verdict.position
+            && (self.fields.len() < MAX_TRACKED || self.fields.contains_key(&id))
+        {
+            let new = || ContendedField::new(Field::new("", WHOLE_ENTITY), self.region);
+            let entry = self.fields.entry(id).or_insert_with(new);
+            entry.conflicts.add();
+            conflicts.iter().for_each(|conflict| entry.queue.on_written(conflict.overtaken_at));
         }
     }
 

@@ -377,12 +377,23 @@ impl WaitQueue {
     /// the turn is too long to risk on that head start.
     fn is_guarded(&self) -> bool {
         let is_in_flight = self.turn.is_some_and(|turn| turn.is_taken && !turn.is_long());
-        !is_in_flight && (self.queued.len() > 1 || self.losses > 0)
+        !is_in_flight && self.is_worth_guarding()
+    }
+
+    fn is_worth_guarding(&self) -> bool {
+        self.queued.len() > 1 || self.losses > 0
+    }
+
+    /// In a search's queue a newcomer waits for the turn's verdict. Let in with the turn's attempt, one
+    /// whose gateway is nearer would win every time. See `journal/searches-in-transactions.md`.
+    fn could_spoil(&self, TurnRequest { wait_queue, read, .. }: &TurnRequest) -> bool {
+        *read >= self.written
+            && if wait_queue.is_of_search() { self.is_worth_guarding() } else { self.is_guarded() }
     }
 
     fn admit_entries(&mut self, now: Instant, signals: &mut TurnSignals) {
         for mut newcomer in std::mem::take(&mut self.entry_queue) {
-            let could_spoil = newcomer.request.read >= self.written && self.is_guarded();
+            let could_spoil = self.could_spoil(&newcomer.request);
             // Once this region's attempt has that head start, a newcomer follows it to the log. So a
             // distant region has its next caller in the queue by the time that the turn ends.
             let long_turn = self.turn.filter(|turn| turn.is_long() && !turn.is_taken);
@@ -419,8 +430,7 @@ impl WaitQueue {
         let TurnRequest { correlation_id, wait_queue, timeout, .. } = newcomer.request;
         let ample = 2 * (self.interval * self.ahead() as u32 + self.attempt_limit());
         let left = timeout.saturating_sub(now - newcomer.since).min(ample);
-        let timeout_ms = left.as_millis().try_into().unwrap_or(u16::MAX);
-        let claim = TurnClaim { wait_queue, turn, timeout_ms };
+        let claim = TurnClaim::new(wait_queue, turn, left);
         signals.push((newcomer.gateway, correlation_id, TurnSignal::Enter(Some(claim))));
     }
 

@@ -127,7 +127,13 @@ impl Dice {
         });
         let prefixes = (self.below(4) == 0).then_some(["e/", "long"].as_slice());
         let key_scope = codec::decode(&codec::encode(&prefixes)).unwrap();
-        Transaction { reads, conditions, writes: self.list(4, Self::intent), key_scope }
+        Transaction {
+            searches: Vec::new(),
+            reads,
+            conditions,
+            writes: self.list(4, Self::intent),
+            key_scope,
+        }
     }
 
     fn pre_read(&mut self, inputs: usize) -> PreRead {

@@ -13,7 +13,7 @@ mod verdicts;
 
 pub use proposal::{FlatKey, FlatProposal, PackedCommand, PackedProposal};
 pub use transaction::{
-    FlatCondition, FlatEdit, FlatField, FlatIntent, FlatPreRead, FlatRead, FlatTarget, FlatTest,
-    FlatTransaction, GroupKind, Rows,
+    FlatCondition, FlatEdit, FlatField, FlatIntent, FlatPreRead, FlatRead, FlatSearch, FlatTarget,
+    FlatTest, FlatTransaction, GroupKind, Rows,
 };
 pub use verdicts::{FlatVerdict, FlatVerdictBatch, FlatWrite, VerdictWriter};

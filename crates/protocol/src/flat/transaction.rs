@@ -2,10 +2,13 @@
 
 use std::ops::Range;
 
-use meridian_model::{Conflict, Field, Position, ValueRef, limits};
+use meridian_model::{Conflict, Field, Position, SearchRecheck, ValueRef, limits};
 use smallvec::SmallVec;
 
 use super::cursor::Cursor;
+
+/// In place of a key scope's variant, this says that the key scope follows, and then searches.
+const SEARCHING: u32 = 2;
 
 /// A list that allocates only for an unusually large transaction.
 pub type Rows<T> = SmallVec<[T; 8]>;
@@ -13,6 +16,7 @@ pub type Rows<T> = SmallVec<[T; 8]>;
 #[derive(Debug, Default)]
 pub struct FlatTransaction<'a> {
     pub reads: Rows<FlatRead<'a>>,
+    pub searches: Vec<FlatSearch<'a>>,
     /// Each group is followed by its parts.
     pub conditions: Rows<FlatCondition<'a>>,
     pub intents: Rows<FlatIntent<'a>>,
@@ -47,6 +51,24 @@ pub struct FlatRead<'a> {
     pub entity: &'a str,
     names: Option<Range<usize>>,
     pub position: Position,
+}
+
+/// See [`SearchRead`](meridian_model::SearchRead).
+#[derive(Debug)]
+pub struct FlatSearch<'a> {
+    pub attribute: &'a str,
+    pub equals: ValueRef<'a>,
+    pub position: Position,
+    hits: Range<usize>,
+    prefixes: Option<Range<usize>>,
+    pub recheck: Option<SearchRecheck>,
+}
+
+impl FlatSearch<'_> {
+    /// The certifier looks at the writes after this position.
+    pub fn checked_through(&self) -> Position {
+        self.recheck.as_ref().map_or(self.position, |it| it.position.max(self.position))
+    }
 }
 
 #[derive(Clone, Copy, Debug)]
@@ -129,13 +151,27 @@ impl<'a> FlatTransaction<'a> {
 
     /// See [`KeyScope::admits`](meridian_model::KeyScope::admits).
     pub fn is_in_scope(&self, key: &str) -> bool {
-        let prefixes = self.prefixes.clone().map(|prefixes| &self.texts[prefixes]);
+        self.admits(self.prefixes.clone(), key)
+    }
+
+    pub fn hits(&self, search: &FlatSearch<'_>) -> &[&'a str] {
+        &self.texts[search.hits.clone()]
+    }
+
+    /// Whether the search's key scope lets it find this entity.
+    pub fn may_find(&self, search: &FlatSearch<'_>, key: &str) -> bool {
+        self.admits(search.prefixes.clone(), key)
+    }
+
+    fn admits(&self, prefixes: Option<Range<usize>>, key: &str) -> bool {
+        let prefixes = prefixes.map(|prefixes| &self.texts[prefixes]);
         prefixes.is_none_or(|prefixes| prefixes.iter().any(|prefix| key.starts_with(prefix)))
     }
 
     /// Makes it a transaction that does nothing, and keeps its memory.
     pub(super) fn clear(&mut self) {
         self.reads.clear();
+        self.searches.clear();
         self.conditions.clear();
         self.intents.clear();
         self.inputs.clear();
@@ -156,7 +192,14 @@ impl<'a> FlatTransaction<'a> {
         for _ in 0..bytes.length()? {
             self.parse_intent(bytes)?;
         }
-        self.prefixes = self.parse_any_texts(bytes)?;
+        let mut rest = *bytes;
+        if rest.variant()? == SEARCHING {
+            *bytes = rest;
+            self.prefixes = self.parse_any_texts(bytes)?;
+            self.parse_searches(bytes)?;
+        } else {
+            self.prefixes = self.parse_any_texts(bytes)?;
+        }
         if bytes.flag()? {
             let position = bytes.decode()?;
             for _ in 0..bytes.length()? {
@@ -177,15 +220,29 @@ impl<'a> FlatTransaction<'a> {
     fn parse_any_texts(&mut self, bytes: &mut Cursor<'a>) -> Option<Option<Range<usize>>> {
         match bytes.variant()? {
             0 => Some(None),
-            1 => {
-                let first = self.texts.len();
-                for _ in 0..bytes.length()? {
-                    self.texts.push(bytes.text()?);
-                }
-                Some(Some(first..self.texts.len()))
-            }
+            1 => self.parse_texts(bytes).map(Some),
             _ => None,
         }
+    }
+
+    #[inline]
+    fn parse_texts(&mut self, bytes: &mut Cursor<'a>) -> Option<Range<usize>> {
+        let first = self.texts.len();
+        for _ in 0..bytes.length()? {
+            self.texts.push(bytes.text()?);
+        }
+        Some(first..self.texts.len())
+    }
+
+    #[cold]
+    fn parse_searches(&mut self, bytes: &mut Cursor<'a>) -> Option<()> {
+        for _ in 0..bytes.length()? {
+            let (attribute, equals, position) = (bytes.text()?, bytes.value()?, bytes.decode()?);
+            let (hits, prefixes) = (self.parse_texts(bytes)?, self.parse_any_texts(bytes)?);
+            let recheck = bytes.decode()?;
+            self.searches.push(FlatSearch { attribute, equals, position, hits, prefixes, recheck });
+        }
+        Some(())
     }
 
     fn parse_input(&mut self, bytes: &mut Cursor<'a>) -> Option<FlatField<'a>> {

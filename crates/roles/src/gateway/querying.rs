@@ -28,6 +28,7 @@ impl Gateway {
         let cluster = &*self.cluster;
         let plan = match &task.call {
             Call::Write { .. } | Call::Writes { .. } => return self.append(now, task),
+            Call::Transact { .. } if let Some(repeat) = self.plan_repeat(task) => repeat,
             Call::Transact { transaction, .. } => {
                 match pre_read::plan(cluster, transaction, self.view.fresh_from()) {
                     (_, parts) if parts.is_empty() => return self.propose(now, task, None),
@@ -82,7 +83,7 @@ impl Gateway {
     /// behind the gateway. A caller with a bookmark gets what the store has already, if that is
     /// recent and covers the bookmark. One with none may be looking for its own write, and gets the
     /// very latest. So does a read of a hot entity, which a few milliseconds would probably make
-    /// stale.
+    /// stale, and a transaction's search.
     fn without_waiting(&self, now: Instant, task: &Task, parts: &ShardParts) -> Option<Position> {
         let least = match &task.call {
             // The store has just said that an earlier position is gone.
@@ -90,6 +91,7 @@ impl Gateway {
             Call::Read { entities, .. } if entities.iter().any(|it| self.turns.is_hot(&it.0)) => {
                 return None;
             }
+            Call::Search { search, .. } if search.for_transaction => return None,
             Call::Read { at: At::Recent, .. } | Call::Search { at: At::Recent, page: None, .. }
                 if task.bookmark.position > Position::ZERO =>
             {
@@ -97,7 +99,7 @@ impl Gateway {
             }
             // If the head has just leapt, a pre-read from a moment ago could already have expired.
             Call::Transact { transaction, .. } => {
-                transaction.reads.iter().map(|it| it.position).chain([self.view.fresh_from()]).max()
+                transaction.positions().chain([self.view.fresh_from()]).max()
             }
             _ => return None,
         };
@@ -204,6 +206,8 @@ impl Gateway {
             from + end.map_or(0, |end| LogPoint { position: at, ..end }.entries_since(from)) / 2
         };
         let (oldest, newest) = match (error, &task.call) {
+            (QueryError::TooOld { oldest, newest }, _) if newest > at => (oldest, newest),
+            _ if matches!(plan, ReadPlan::Repeat(..)) => return self.stop_repeating(now, task),
             (QueryError::TooOld { oldest, newest }, _) => (oldest, newest),
             // It will forget more while this runs.
             (QueryError::ForgotRemovals(through), _) if through <= at => {
@@ -273,6 +277,9 @@ impl Gateway {
             *at = At::Exactly(reading::position(&answers)?);
             self.end_admission(task);
             return self.start(now, task);
+        }
+        if let ReadPlan::Repeat(nth, step) = plan {
+            return self.continue_repeat(now, task, (nth, step, at), answers);
         }
         let is_stale = matches!(task.call, Call::Transact { .. }) && at < self.view.fresh_from();
         if is_stale && !std::mem::replace(&mut task.has_read_again, true) {

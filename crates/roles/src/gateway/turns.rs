@@ -11,8 +11,8 @@ use std::time::Duration;
 
 use meridian_model::api::{Call, Code, Error, Reply};
 use meridian_model::{
-    Field, Instant, Key, Name, Outcome, Peer, Position, Selection, Test, Transaction, UnorderedMap,
-    WriteIntent, WriteTarget,
+    Edit, Field, Instant, Key, Name, Outcome, Peer, Position, Selection, Test, Transaction,
+    UnorderedMap, WriteIntent, WriteTarget,
 };
 use meridian_protocol::turns::{
     LONGEST_READ_WAIT, TurnClaim, TurnRequest, TurnSignal, TurnUse, WaitQueueId,
@@ -196,6 +196,20 @@ impl TurnClient {
     }
 }
 
+/// The queue and the position of a search whose result the transaction may change. One that it adds an
+/// entity to comes first, since callers from many others meet there.
+fn contested_search(transaction: &Transaction) -> Option<(WaitQueueId, Position)> {
+    let Transaction { searches, writes, .. } = transaction;
+    let contested = searches.iter().filter_map(|search| {
+        let mut edits =
+            writes.iter().flat_map(|it| &it.edits).filter(|it| it.0 == search.attribute);
+        let may_change = edits.clone().next().is_some() || writes.iter().any(|it| it.remove);
+        let adds = edits.any(|(_, edit)| matches!(edit, Edit::Set(it) if *it == search.equals));
+        may_change.then(|| (!adds, WaitQueueId::of_search(search), search.position))
+    });
+    contested.min().map(|(_, wait_queue, position)| (wait_queue, position))
+}
+
 impl Gateway {
     /// Returns whether the task must now wait: for entry, or as a blind writer.
     pub(super) fn request_turn(&mut self, now: Instant, task: &mut Task) -> bool {
@@ -213,10 +227,12 @@ impl Gateway {
             task.turn_state = TurnState::Claiming(claim);
             return false;
         }
-        let Some((field, read)) = self.turns.contested(now, transaction) else {
+        let field = self.turns.contested(now, transaction);
+        let field = field.map(|(field, read)| (WaitQueueId::of(&field), read));
+        let Some((wait_queue, read)) = field.or_else(|| contested_search(transaction)) else {
             return self.await_pause(now, task);
         };
-        let (id, wait_queue) = (self.submitter.spare_id(), WaitQueueId::of(&field));
+        let id = self.submitter.spare_id();
         let timeout = (task.deadline - now).min(QUEUE_LIMIT);
         let (correlation_id, idempotency_key) = (id, idempotency_key.clone());
         let request = TurnRequest {

@@ -1,7 +1,7 @@
 //! A task's first step: it waits until the region has all that its call refers to.
 
 use meridian_model::api::{Ack, At, Call, Code, Error};
-use meridian_model::{Date, Instant, Position};
+use meridian_model::{Date, Instant, Position, Transaction};
 use meridian_protocol::RegionHealth;
 use meridian_protocol::planted::Bug;
 use meridian_protocol::timing::HEARTBEAT;
@@ -73,7 +73,7 @@ impl Gateway {
         // for that position, nor take the bookmark's word that its reads' positions exist.
         let is_early = known > self.view.head()
             && matches!(&task.call, Call::Transact { transaction, .. }
-                if !transaction.reads.is_empty() || !transaction.inputs_as_named().is_empty());
+                if transaction.positions().next().is_some() || !transaction.inputs_as_named().is_empty());
         if must_wait || is_early {
             self.view.require_open()?;
             if !is_known && freshness == Freshness::Unknown {
@@ -146,14 +146,14 @@ impl Gateway {
     /// Refuses a call that names a skipped position. Returns whether it names one that is said to
     /// exist, but cannot be checked yet. Any later one needs a barrier, and is checked after that.
     fn lacks_position(&self, task: &Task, at: At) -> Result<bool, Error> {
-        let (reads, snapshot) = match (&task.call, at) {
-            (Call::Transact { transaction, .. }, _) => (&transaction.reads[..], None),
-            (_, At::Exactly(position) | At::AtLeast(position)) => (&[][..], Some(position)),
-            _ => (&[][..], None),
+        let (transaction, snapshot) = match (&task.call, at) {
+            (Call::Transact { transaction, .. }, _) => (Some(transaction), None),
+            (_, At::Exactly(position) | At::AtLeast(position)) => (None, Some(position)),
+            _ => (None, None),
         };
         self.view.has_position(task.bookmark.position)?;
         let known = self.view.head().max(task.bookmark.position);
-        let mut named = reads.iter().map(|read| read.position).chain(snapshot);
+        let mut named = transaction.into_iter().flat_map(Transaction::positions).chain(snapshot);
         named.try_fold(false, |lacks, position| {
             Ok((!self.view.has_position(position)? && position <= known) || lacks)
         })
@@ -173,8 +173,7 @@ impl Gateway {
             | Call::History { at, .. }
             | Call::Scan { at, .. } => *at,
             Call::Transact { transaction, .. } => {
-                let positions = transaction.reads.iter().map(|read| read.position);
-                positions.max().map_or(At::Recent, At::AtLeast)
+                transaction.positions().max().map_or(At::Recent, At::AtLeast)
             }
             Call::Events { after, .. } => after.map_or(At::Recent, At::AtLeast),
             Call::Write { .. } | Call::Writes { .. } => At::Recent,

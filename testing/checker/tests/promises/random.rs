@@ -148,7 +148,13 @@ impl RandomRun {
         if writes.len() == 3 && !conditions.is_empty() {
             conditions = vec![Condition::AfterWrites(2, conditions)];
         }
-        let transaction = Transaction { reads, conditions, writes, key_scope: self.key_scope() };
+        let transaction = Transaction {
+            searches: Vec::new(),
+            reads,
+            conditions,
+            writes,
+            key_scope: self.key_scope(),
+        };
         Call::Transact { idempotency_key, transaction }
     }
 

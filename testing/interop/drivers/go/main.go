@@ -188,6 +188,14 @@ func (d *driver) runSteps(ctx context.Context, tx *meridian.Tx, steps [][5]any) 
 				return nil, errAborted
 			}
 			seen = append(seen, encode(found))
+		case "search":
+			hits, err := tx.Search(key, decode(step[2]))
+			if err != nil {
+				return nil, err
+			}
+			seen = append(seen, strings.Join(hits, " "))
+		case "meanwhile":
+			must(d.WriteIf(ctx, nil, meridian.Entity(key).Set(name, decode(step[3]))))
 		case "overtake":
 			if value := decode(step[3]); !slices.Contains(seen, value) {
 				must(d.Write(ctx, meridian.Entity(key).Set(name, value)))

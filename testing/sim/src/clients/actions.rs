@@ -11,6 +11,7 @@ use meridian_protocol::status::Status;
 
 use super::{SimClient, TrackedBookmark, data};
 use crate::oracle::SERIAL;
+use crate::phantoms;
 use crate::rng::SimRng;
 
 /// The most pages of one query that a client fetches.
@@ -32,6 +33,9 @@ pub(crate) enum Action {
     /// Reads anything, and commits anything with that read, at once or seconds later.
     ReadThenCommit,
     SlowReader,
+    /// The same after searches, and with a write that may change such a search's result.
+    SearchThenCommit,
+    SlowSearcher,
     /// Any conditions and edits, with no reads.
     Conditional,
     Read,
@@ -82,6 +86,10 @@ impl SimClient {
             Action::ReassignIfFree => self.reassign_if_free().await,
             Action::ReadThenCommit => drop(self.read_then_commit(Duration::from_millis(50)).await),
             Action::SlowReader => drop(self.read_then_commit(Duration::from_secs(8)).await),
+            Action::SearchThenCommit => {
+                drop(self.search_then_commit(Duration::from_millis(50)).await)
+            }
+            Action::SlowSearcher => drop(self.search_then_commit(Duration::from_secs(12)).await),
             Action::Conditional => {
                 let transaction = self.any_transaction(Vec::new(), true);
                 self.transact(transaction).await;
@@ -236,6 +244,22 @@ impl SimClient {
         let inputs = self.rng.chance(0.3);
         let transaction = self.any_transaction(reads, inputs);
         self.transact(transaction).await
+    }
+
+    async fn search_then_commit(&mut self, think: Duration) -> Option<Outcome> {
+        let mut searches = Vec::new();
+        for _ in 0..self.rng.pick(&[0, 1, 1, 2]) {
+            let (wanted, at) = (data::search_read(&mut self.rng), self.any_snapshot());
+            let (_, reply) = self.ask(phantoms::search_call(&wanted, at), None).await?;
+            searches.push(phantoms::with_result(wanted, reply));
+        }
+        self.pause(think).await;
+        let inputs = self.rng.chance(0.3);
+        let read_at = searches.first().filter(|_| self.rng.chance(0.2)).map(|it| it.position);
+        let reads = read_at.map(|position| reads_at(&self.any_entities(), position));
+        let mut transaction = self.any_transaction(reads.unwrap_or_default(), inputs);
+        transaction.writes.push(data::join_or_leave(&mut self.rng));
+        self.transact(Transaction { searches, ..transaction }).await
     }
 
     fn any_transaction(&mut self, reads: Vec<Read>, inputs: bool) -> Transaction {

@@ -6,10 +6,11 @@ use bytes::Bytes;
 use meridian_model::api::{Call, IdempotencyKey};
 use meridian_model::query::{Filter, KeyFilter, Search, Sort};
 use meridian_model::{
-    Buckets, Changes, Condition, Edit, Field, Key, Name, Read, Selection, Test, Transaction, Value,
-    WriteIntent, WriteTarget,
+    Buckets, Changes, Condition, Edit, Field, Key, Name, Position, Read, SearchRead, Selection,
+    Test, Transaction, Value, WriteIntent, WriteTarget,
 };
 
+use crate::phantoms::SEARCHED;
 use crate::rng::SimRng;
 use crate::searches::ORDERED;
 
@@ -166,6 +167,18 @@ pub(super) fn search(rng: &mut SimRng) -> Search {
         }
     }
     search
+}
+
+/// A transaction's search that has yet to be made. Two of its values are equal, and differ in type.
+pub(super) fn search_read(rng: &mut SimRng) -> SearchRead {
+    let equals = rng.pick(&["shipment/0".into(), 1.into(), 1.0.into()]);
+    SearchRead::new(rng.pick(&SEARCHED).into(), equals, Position::ZERO, Vec::new())
+}
+
+/// A write that may change the result of a [`search_read`].
+pub(super) fn join_or_leave(rng: &mut SimRng) -> WriteIntent {
+    let SearchRead { attribute, equals, .. } = search_read(rng);
+    set(WriteTarget::Key(entity(rng)), &attribute, rng.chance(0.8).then_some(equals))
 }
 
 pub(super) fn filtered_search(rng: &mut SimRng) -> Search {

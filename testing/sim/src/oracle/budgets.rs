@@ -3,11 +3,14 @@
 //! The answer goes by the transaction's own entities alone. So a certifier that defers one for
 //! what others in its fold have cost is caught.
 
+use std::collections::BTreeSet;
+
 use meridian_model::{
     Edit, Field, Key, Position, Selection, Transaction, Write, WriteTarget, cost,
 };
 use meridian_protocol::records::Proposal;
 
+use super::serial::same;
 use super::state::OracleState;
 
 /// Whether all that was written to its entities since `since`, or all that it could write, is more
@@ -32,7 +35,17 @@ pub(super) fn may_pass(
     let reads = transaction.reads.iter().map(|read| overtaking(&read.entity, &read.attributes));
     let inputs = transaction.inputs().into_iter();
     let inputs = inputs.map(|it| overtaking(it.entity, &Selection::only([&**it.attribute])));
-    let found: usize = reads.chain(inputs).sum();
+    let searches = transaction.searches.iter().flat_map(|search| {
+        let entries = state.events(&Default::default(), since, before);
+        let is_given = |write: &Write| {
+            let value = write.get(&search.attribute).flatten();
+            value.is_some_and(|value| same(&value.to_owned(), &search.equals))
+        };
+        let given = entries.into_iter().flat_map(|entry| entry.writes).filter(is_given);
+        let entities = BTreeSet::from_iter(given.map(|it| it.entity).chain(search.hits.clone()));
+        entities.into_iter().map(|it| overtaking(&it, &Selection::only([&*search.attribute])))
+    });
+    let found: usize = reads.chain(inputs).chain(searches).sum();
 
     let size = |field: &Field| state.value(field, before).map_or(0, |value| value.size());
     let mut written = transaction.cost();

@@ -10,7 +10,7 @@ use std::collections::BTreeSet;
 
 use meridian_model::{
     Condition, Conflict, Decline, Edit, Field, Key, KeyScope, Name, Outcome, Position, Read,
-    Selection, Test, Transaction, Value, Write, WriteIntent, WriteTarget, limits,
+    SearchRead, Selection, Test, Transaction, Value, Write, WriteIntent, WriteTarget, limits,
 };
 
 use super::rights::is_inside;
@@ -29,6 +29,7 @@ pub(super) fn run(
     let before = PriorState { state, at: position.previous(), own: &[] };
     let mut conflicts: Vec<Conflict> =
         transaction.reads.iter().flat_map(|read| before.conflicts(read)).collect();
+    conflicts.extend(transaction.searches.iter().flat_map(|search| before.phantoms(search)));
     conflicts.sort_by(|a, b| (&a.entity, &a.attribute).cmp(&(&b.entity, &b.attribute)));
     conflicts.dedup();
     if !conflicts.is_empty() {
@@ -87,6 +88,18 @@ impl PriorState<'_> {
             value,
         };
         overtaken.map(conflict).collect()
+    }
+
+    /// Makes the search at its own position and here, and trusts none of the hits that came with it.
+    fn phantoms(&self, read: &SearchRead) -> Vec<Conflict> {
+        let [then, now] = [read.position, self.at].map(|at| {
+            BTreeSet::from_iter(self.state.search(&read.search(), &Default::default(), at))
+        });
+        let last_write = |entity: &Key| {
+            let (entity, attributes) = (entity.clone(), Selection::only([&*read.attribute]));
+            self.conflicts(&Read { entity, attributes, position: read.position })
+        };
+        then.symmetric_difference(&now).flat_map(last_write).collect()
     }
 
     /// Every condition must hold. The first that does not is named.
