@@ -25,6 +25,9 @@ const FEW_GATEWAYS: u32 = 3;
 const FEW_STRIPES: u32 = 4;
 const GATEWAYS_TO_A_BEAT: u32 = 20;
 const MAX_BEATS: u32 = 3;
+/// A cluster of one node sends no packets, so its plain writes go at the pace of its transactions
+/// (journal/every-call-timed.md).
+const LONE_BEAT: Duration = Duration::from_millis(3);
 
 /// The peers of one hub.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
@@ -42,8 +45,10 @@ pub struct SendIntervals {
     pub folds: Duration,
     /// The least time between one gateway's messages to the sequencer.
     pub proposals: Duration,
-    /// The group-commit interval of plain writes: a whole number of [`BEAT`]s.
+    /// The group-commit interval of plain writes. With several nodes, a whole number of [`BEAT`]s.
     pub beat: Duration,
+    /// Whether a light load of plain writes waits longer, for fewer batches, blocks and folds.
+    pub saves_packets: bool,
     /// The interval of a hub's progress reports to gateways, which a transaction may have to wait
     /// for.
     pub progress: Duration,
@@ -80,6 +85,7 @@ impl PeerCounts {
             folds: FOLD_SLOT * (FOLD_MESSAGES_PER_STRIPE * stripes + transacting),
             proposals: PROPOSAL_SLOT * transacting.saturating_sub(FEW_GATEWAYS),
             beat: progress.max(if stripes > FEW_STRIPES { 2 * BEAT } else { BEAT }),
+            saves_packets: true,
             progress,
         }
     }
@@ -87,7 +93,11 @@ impl PeerCounts {
 
 impl SendIntervals {
     pub fn of(cluster: &Cluster) -> Self {
-        PeerCounts::of(cluster).intervals()
+        let usual = PeerCounts::of(cluster).intervals();
+        match cluster.nodes() {
+            [_] => Self { beat: LONE_BEAT, saves_packets: false, ..usual },
+            _ => usual,
+        }
     }
 }
 

@@ -51,7 +51,7 @@ fn run(plan: SimPlan, story: impl AsyncFnOnce(&Sim) + 'static) {
     });
 }
 
-fn single_node() -> SimPlan {
+pub(crate) fn single_node() -> SimPlan {
     SimPlan::quiet(complete(ClusterFile::example(ClusterId(1), &["east"], 1, 1)))
 }
 

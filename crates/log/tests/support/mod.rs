@@ -1,13 +1,20 @@
 //! A Raft group of one, which commits a record as soon as its disk syncs.
 
-use meridian_model::cluster::ClusterFile;
+use meridian_model::cluster::{ClusterFile, NodeConfig};
 use meridian_model::{Cluster, ClusterId, Instant, Peer};
 use meridian_protocol::disk::{RecoveredDisk, TapeId};
 use meridian_protocol::{AdminCommand, BootId, Effect};
 use meridian_replication::{DiskQueue, RaftGroup, RaftGroupConfig};
 
+/// It has a spare, since a cluster of one node batches at a pace of its own.
 pub(crate) fn cluster(stripes: u16) -> Cluster {
-    Cluster::new(ClusterFile::example(ClusterId(1), &["east"], 1, stripes)).unwrap()
+    let mut file = ClusterFile::example(ClusterId(1), &["east"], 1, stripes);
+    file.nodes.push(NodeConfig {
+        name: "spare".into(),
+        region: "east".into(),
+        ..NodeConfig::default()
+    });
+    Cluster::new(file).unwrap()
 }
 
 /// Bootstrapped, and not yet elected.

@@ -6,6 +6,7 @@
 mod backlogs;
 mod bursts;
 mod congestion;
+mod lone_node;
 mod long_cuts;
 mod rebuilds;
 mod recovery;
