@@ -9,17 +9,17 @@ The region's other gateways went on serving their snapshot.
 
 The hubs had [skipped to a checkpoint](../rejoin-from-a-checkpoint.md), and so forgotten their old position. They announce no new one until their stripes have what was skipped, which the second cut prevents.
 
-## Not fixed yet
+## Fix
 
-A hub could keep the checkpoint aside, and its old position, until its stripes are ready.
+A hub that has a position asks for no checkpoint, and obeys none, until each stripe has a replica that has fed all that it would skip. Meanwhile it goes on telling gateways its old position, and their grants.
+
+An earlier patch kept the checkpoint aside and stopped copying while it had one. A stale one could have stopped that for ever. This keeps nothing, and goes by what the other hubs offer now.
 
 ## Test
 
-`even_at_a_gateway_that_restarts`, in `testing/sim/src/progress/long_cuts.rs`, is expected to fail.
-The story beside it used to pass even if hubs did not wait: its cut had no plain writes, and narrow links did not keep batches from the stripes.
+`even_at_a_gateway_that_restarts` and `a_region_serves_its_snapshot_though_its_hubs_restart_between_two_cuts`, in `testing/sim/src/progress/long_cuts.rs`.
+The story beside them used to pass even if hubs did not wait: its cut had no plain writes, and narrow links did not keep batches from the stripes.
 
 ## Cost
 
-None.
-
-[A patch](../deferred-rebase.patch) passes the story. It has had no sweep, and a stale deferred rebase could pause copying for ever.
+The checkpoint crosses after the stripes' wait, and not during it.

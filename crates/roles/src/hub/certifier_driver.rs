@@ -213,10 +213,23 @@ impl CertifierDriver {
         }
     }
 
+    /// A rebase forgets the position that the region can serve. So a hub that has one keeps it until
+    /// the stripes have the data for the next, in case the region is cut off again meanwhile.
+    fn may_skip_to(&self, base: Index, lane: &LaneView) -> bool {
+        !self.knows_layout() || lane.have_fed(base.into())
+    }
+
     /// Obeys the last rebase, if it must. That waits for the stage to be home.
-    fn rebase(&mut self, now: Instant, stage: &mut VerdictStage, disk: &mut DiskQueue) {
+    fn rebase(
+        &mut self,
+        now: Instant,
+        lane: &LaneView,
+        stage: &mut VerdictStage,
+        disk: &mut DiskQueue,
+    ) {
         // A fork is left for the marks to show. A rebase would wipe out the evidence.
         if let Some((from, base, checkpoint)) = self.rebase.take()
+            && self.may_skip_to(base, lane)
             && self.follower.must_rebase(now, from, self.received(), base)
             && let core = Certifier::restore(&checkpoint.1)
             && !self.verdict_batches().is_forked_from(core.history())
@@ -301,7 +314,7 @@ impl CertifierDriver {
             self.open_certifications(inputs);
             return Vec::new();
         };
-        self.rebase(now, stage, disk);
+        self.rebase(now, inputs.lane, stage, disk);
         self.open_certifications(inputs);
         if self.tape.is_backed_up() {
             disk.expedite();
@@ -360,7 +373,8 @@ impl CertifierDriver {
         // A hub that hears no merger leader keeps copying, or it would stop each time that it
         // caught up.
         let is_left_out = !folds.is_current() || folds.arrived() - folds.last_index() > GATED_FOLDS;
-        if self.is_behind() || is_left_out {
+        let base = self.follower.stranded_below(now, self.received());
+        if (self.is_behind() || is_left_out) && base.is_none_or(|it| self.may_skip_to(it, lane)) {
             self.follower.tick(now, self.received(), head, effects);
         } else {
             self.follower.pause(now, effects);

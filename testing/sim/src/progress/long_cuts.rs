@@ -73,9 +73,14 @@ fn a_region_whose_hubs_rejoin_before_its_stripes_can_still_serve_its_snapshot() 
     tell(1, spread_out(), async |sim| serves_after_a_brief_return(sim, |_| false).await);
 }
 
-/// See journal/bugs/no-snapshot-between-two-cuts.md.
 #[test]
-#[should_panic(expected = "west served no snapshot")]
+fn a_region_serves_its_snapshot_though_its_hubs_restart_between_two_cuts() {
+    let restarts =
+        |it: Peer| it.region() == WEST && matches!(it, Peer::Hub { .. } | Peer::Gateway { .. });
+    tell(1, spread_out(), async move |sim| serves_after_a_brief_return(sim, restarts).await);
+}
+
+#[test]
 fn even_at_a_gateway_that_restarts() {
     tell(1, spread_out(), async |sim| {
         serves_after_a_brief_return(sim, |it| it == gateway(sim, WEST)).await;
