@@ -22,7 +22,6 @@ That is one run, and there was none without the change. **It has not run at the 
 
 ## What is left
 
-- While it waits for its stripes, such a hub tells gateways no position. A gateway that restarts then has no snapshot until the wait ends.
 - It still replays what was decided since the last trim, and during that wait.
 - The checkpoint travels as one message, and is decoded on the ordering thread.
 - A stripe replica that is down holds its own region's hubs' logs, and a returning hub replays from those.

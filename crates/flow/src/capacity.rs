@@ -28,6 +28,9 @@ const BEYOND_MEASURED: f64 = 1.15;
 /// A resource that is less busy than this shows nothing of its capacity.
 const IDLE_BELOW: f64 = 0.2;
 
+/// The usual [`Profile::largest_step`].
+pub(crate) const LARGEST_STEP: f64 = GROWTH - 1.0;
+
 /// What is known of a resource before it has been measured.
 #[derive(Clone, Copy, Debug)]
 pub struct Profile {
@@ -41,6 +44,8 @@ pub struct Profile {
     pub floor: f64,
     /// This part of the estimate may be used however long the queue is.
     pub deepest_cut: f64,
+    /// The estimate grows by no more than this part of itself in a round.
+    pub largest_step: f64,
     /// Its [`Usage::busy`] is in proportion to its work. That of a whole thread is not: fixed costs and
     /// waits for a core can fill a thread at any load.
     pub is_timed: bool,
@@ -66,7 +71,7 @@ impl Capacity {
 
     /// Call it every round. Callers have asked for `wanted` a second.
     pub fn renew(&mut self, usage: Usage, wanted: f64) {
-        let Profile { target, start, least, is_timed, .. } = self.profile;
+        let Profile { target, start, least, largest_step, is_timed, .. } = self.profile;
         self.recent.rotate_right(1);
         self.recent[0] = usage;
         let busy = if is_timed { self.mean(Usage::busy_share) } else { 0.0 };
@@ -79,7 +84,7 @@ impl Capacity {
             // Whatever keeps it busy, such as an import or a starved machine, is not callers' work.
             (self.estimate, self.step) = (start, GROWTH - 1.0);
         } else if self.queue() < target {
-            self.step = (self.step * GROWTH).min(GROWTH - 1.0);
+            self.step = (self.step * GROWTH).min(largest_step);
             // Large jobs come with idle rounds between them.
             let presumed = start.max(self.estimate.min(wanted));
             let known = if busy < IDLE_BELOW { measured.max(presumed) } else { measured };

@@ -46,6 +46,7 @@ struct LocalResource {
 impl Default for LocalResource {
     fn default() -> Self {
         let profile = Profile {
+            largest_step: crate::capacity::LARGEST_STEP,
             target: 2 * ROUND,
             start: 200e3,
             least: 25.0,

@@ -105,7 +105,15 @@ impl Shared {
         // To refuse a write and its retries takes nearly as much of a core as to serve it.
         let floor = if (self, class) == (Self::Cores, Class::Write) { 0.3 } else { CLASS_FLOOR };
         let deepest_cut = if class < Class::Write { 0.5 } else { 0.25 };
-        Profile { target: self.target_delay(class), start, least, floor, deepest_cut, is_timed }
+        Profile {
+            target: self.target_delay(class),
+            start,
+            least,
+            floor,
+            deepest_cut,
+            largest_step: crate::capacity::LARGEST_STEP,
+            is_timed,
+        }
     }
 }
 

@@ -63,6 +63,7 @@ const TARGET: Duration = Duration::from_millis(50);
 /// The estimate after four seconds of each usage in turn, for a demand of 500 a second.
 fn estimates<const N: usize>(is_timed: bool, usages: [Usage; N]) -> [f64; N] {
     let mut capacity = Capacity::new(Profile {
+        largest_step: 0.3,
         target: TARGET,
         start: 1e5,
         least: 1.0,

@@ -28,6 +28,8 @@ struct MergerHarness {
     blocks: Tape,
     /// What each voter reports every heartbeat, unless it is silent.
     reports: [Option<Readiness>; 9],
+    /// Added to every queue on every other heartbeat.
+    noise: Duration,
     folded: [BlockNumber; 3],
     now: Instant,
 }
@@ -70,8 +72,8 @@ impl MergerHarness {
             live_timeline,
         };
         let reports = std::array::from_fn(|_| Some(report.clone()));
-        let (backlogs, (folded, now)) = (BacklogLimiter::new(3, 9), Default::default());
-        let mut leader = Self { backlogs, blocks, reports, folded, now };
+        let (backlogs, (noise, folded, now)) = (BacklogLimiter::new(3, 9), Default::default());
+        let mut leader = Self { backlogs, blocks, reports, noise, folded, now };
         leader.run(1);
         leader.reports[WEST].fill(None);
         leader.run(seconds);
@@ -91,7 +93,10 @@ impl MergerHarness {
             if self.now.as_micros().is_multiple_of(HEARTBEAT.as_micros() as u64) {
                 for (voter, report) in (0..).zip(self.reports.clone()) {
                     let from = Peer::Hub { region: Region(voter / 3), lane: Lane(voter % 3) };
-                    let Some(report) = report else { continue };
+                    let Some(mut report) = report else { continue };
+                    if self.now.as_micros().is_multiple_of(2 * HEARTBEAT.as_micros() as u64) {
+                        report.queue += self.noise;
+                    }
                     self.backlogs.on_readiness(self.now, from, report);
                 }
             }
@@ -172,6 +177,15 @@ fn it_gathers_speed_while_there_is_no_queue_and_never_goes_slower_than_it_was_wr
     assert!(leader.speed_after(6) > 2.0, "one whose queue has stood for long is passed over");
     leader.set_reports(3..4, |report| report.queue = Duration::from_secs(1));
     assert_eq!(leader.speed_after(1), 1.25);
+}
+
+/// See journal/a-backlog-by-capacity.md.
+#[test]
+#[should_panic(expected = "noise held the backlog back")]
+fn queues_that_come_and_go_do_not_hold_a_backlog_at_its_least_speed() {
+    let mut leader = MergerHarness::after_partition(60, BLOCKS);
+    leader.noise = Duration::from_millis(80);
+    assert!(leader.speed_after(5) > 8.0, "noise held the backlog back");
 }
 
 #[test]

@@ -4,7 +4,6 @@
 //! A [`Role`] is a state machine with no IO of its own. A node hosts it with sockets, disks and
 //! timers, and the simulator hosts the same code with simulated ones. Start with [`records`].
 
-pub mod credit;
 pub mod dependencies;
 pub mod disk;
 mod fitness;

@@ -1,14 +1,15 @@
-//! The rate limit ([credit]) for sending and folding a region's backlog.
+//! The rate at which a region's backlog is sent, or folded.
 //!
-//! A backlog takes the capacity that live traffic leaves. But its region's new writes are queued
-//! behind it, so it always moves somewhat faster than it was written.
+//! A backlog takes the [capacity](Capacity) that live traffic leaves. Only a queue that stands lowers
+//! that, so a sender that is late, or a receiver that is noisy, keeps its rate. The region's new writes
+//! are queued behind the backlog, so it always moves somewhat faster than it was written.
+//! See `journal/a-backlog-by-capacity.md`.
 
 use std::time::Duration;
 
-use meridian_model::durations::Scaled;
+use meridian_flow::{Capacity, Meter, Profile, ROUND, Usage};
+use meridian_model::durations::{self, Scaled};
 use meridian_model::{Instant, LogTime, codec};
-use meridian_protocol::credit::{self, Credit};
-use meridian_protocol::timing::HEARTBEAT;
 
 /// A multiple of the rate at which the backlog was written. A partition is thus made up in at most
 /// four times its length.
@@ -19,33 +20,74 @@ const SLOWEST_AWAITED: f64 = 4.0;
 const LEAST_BYTES_PER_S: f64 = 1e6;
 /// The write rate is averaged over about this many records.
 const RECORDS: f64 = 100.0;
+/// Stores are filled only this far, since one that is full has a queue.
+const MOST_BUSY: f64 = 0.95;
+/// Credit is saved for no longer, or spending it would itself cause a queue.
+const BURST: Duration = Duration::from_millis(25);
 
 #[derive(Debug)]
 pub struct CatchUpCredit {
-    pub credit: Credit,
+    capacity: Capacity,
+    per_s: f64,
+    /// When all that has been spent will have been earned.
+    paid_at: Instant,
+    spent: Meter,
+    next_round: Instant,
     /// Of the last record.
     time: Option<LogTime>,
     /// The bytes in the last few records, and how long they took to write.
     written: (f64, Duration),
 }
 
-impl Default for CatchUpCredit {
-    fn default() -> Self {
-        Self { credit: Credit::new(credit::BACKLOG), time: None, written: Default::default() }
-    }
-}
-
 impl CatchUpCredit {
-    pub fn renew(&mut self, now: Instant, queue: Duration, is_awaited: bool) {
-        let written_per_s = self.written.0 / self.written.1.max(HEARTBEAT).as_secs_f64();
+    /// The queue that a backlog may cause.
+    pub const TARGET: Duration = Duration::from_millis(8);
+
+    pub fn new(now: Instant) -> Self {
+        let capacity = Capacity::new(Profile {
+            target: Self::TARGET,
+            start: LEAST_BYTES_PER_S,
+            least: LEAST_BYTES_PER_S,
+            floor: 0.0,
+            deepest_cut: 0.0,
+            // It uses all that it is given, and transactions pay for each step too many.
+            largest_step: 0.05,
+            is_timed: true,
+        });
+        let (per_s, paid_at, mut spent) = (LEAST_BYTES_PER_S, now, Meter::default());
+        spent.take(now, Duration::ZERO);
+        let (time, written) = Default::default();
+        Self { capacity, per_s, paid_at, spent, next_round: now, time, written }
+    }
+
+    /// Call it with each report from the receivers. `busy` is the share of their time that applying
+    /// takes, or zero if that is not known.
+    pub fn renew(&mut self, now: Instant, queue: Duration, busy: f64, is_awaited: bool) {
+        if now < self.next_round {
+            return;
+        }
+        self.next_round = now.next_beat(ROUND);
+        let done = self.spent.take(now, queue).done;
+        self.capacity.renew(Usage::new(done.into(), busy / MOST_BUSY, queue), LEAST_BYTES_PER_S);
+        let written_per_s = self.written.0 / self.written.1.max(ROUND).as_secs_f64();
         let speed = if is_awaited { SLOWEST_AWAITED } else { SLOWEST };
-        self.credit.renew(now, queue);
-        self.credit.raise_to(LEAST_BYTES_PER_S.max(speed * written_per_s));
+        self.per_s = self.capacity.usable().max(speed * written_per_s);
+    }
+
+    pub(crate) fn available(&self, now: Instant) -> usize {
+        ((now - self.paid_at).min(BURST).as_secs_f64() * self.per_s) as usize
+    }
+
+    /// When a record of any size may be spent.
+    pub fn opens_at(&self) -> Instant {
+        self.paid_at
     }
 
     /// A record starts with its log time, unless it is empty.
     pub fn spend(&mut self, now: Instant, record: &[u8], bytes: usize) {
-        self.credit.spend(now, bytes);
+        let unused = (now - self.paid_at).saturating_sub(BURST);
+        self.paid_at = self.paid_at + unused + durations::seconds(bytes as f64 / self.per_s);
+        self.spent.add(bytes as f64);
         if let Ok(time) = codec::decode_prefix::<LogTime>(record) {
             let (gap, kept) = (time - self.time.replace(time).unwrap_or(time), 1.0 - 1.0 / RECORDS);
             let (earlier, took) = self.written;

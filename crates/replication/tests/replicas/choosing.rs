@@ -3,6 +3,7 @@
 use std::collections::BTreeSet;
 
 use meridian_model::{Index, Instant, Lane, Peer, Region};
+use meridian_protocol::disk::TapeId;
 use meridian_protocol::timing::HEARTBEAT;
 use meridian_protocol::{Effect, Message, TapeMessage, TapeOffer};
 use meridian_replication::{Follower, TapeSource};
@@ -15,14 +16,18 @@ const ORIGIN: Peer = Peer::Hub { region: Region(1), lane: Lane(0) };
 /// Those that it follows between the second and the fifth second. At each heartbeat, `heads` gives
 /// the origin's, the near source's and its own. Both sources lead.
 fn followed(heads: impl Fn(u64) -> [u64; 3]) -> Vec<Peer> {
+    followed_on(TAPE, heads)
+}
+
+fn followed_on(tape: TapeId, heads: impl Fn(u64) -> [u64; 3]) -> Vec<Peer> {
     let near = TapeSource::ranked(NEAR, 4).or_as_leader(0);
-    let mut follower = Follower::new(TAPE, [near, TapeSource::ranked(ORIGIN, 1)]);
+    let mut follower = Follower::new(tape, [near, TapeSource::ranked(ORIGIN, 1)]);
     let mut followed = BTreeSet::new();
     for beat in 1..50 {
         let (now, mut effects) = (Instant::ZERO + HEARTBEAT * beat as u32, Vec::new());
         let [origin, near, own] = heads(beat).map(Index);
         for (from, head) in [(ORIGIN, origin), (NEAR, near)] {
-            follower.offered(now, from, true, &[TapeOffer { tape: TAPE, base: Index::ZERO, head }]);
+            follower.offered(now, from, true, &[TapeOffer { tape, base: Index::ZERO, head }]);
         }
         follower.tick(now, own, own, &mut effects);
         for effect in effects.into_iter().filter(|_| beat >= 20) {
@@ -42,6 +47,12 @@ fn a_backlog_is_taken_to_its_end_from_the_leader_that_passes_it_on() {
 fn a_leader_that_is_stuck_or_far_behind_is_passed_over() {
     assert_eq!(followed(|beat| [9_000 + 10 * beat, 100, 100 + beat]), [ORIGIN]);
     assert_eq!(followed(|beat| [9_000 + 10 * beat, 35 * beat, 2_000 + 35 * beat]), [ORIGIN]);
+}
+
+#[test]
+fn a_store_that_is_far_behind_keeps_its_source_though_another_is_further_ahead() {
+    let heads = |beat| [9_000 + 10 * beat, 5_000, 35 * beat];
+    assert_eq!(followed_on(TapeId::Feed, heads), [NEAR]);
 }
 
 #[test]

@@ -161,12 +161,16 @@ impl FlowControl {
         })
     }
 
+    pub(super) fn stores_busy(&self) -> f64 {
+        self.allocator.status(Shared::KvApply).usage.busy_share()
+    }
+
     pub(super) fn status(&self) -> Vec<ResourceStatus> {
         Shared::ALL.map(|resource| self.allocator.status(resource)).into()
     }
 
     /// With all that the store's shards have done, since a load that grows is spread as it is now.
-    fn slowest_shard(&self, store: StoreKind) -> Option<Usage> {
+    pub(super) fn slowest_shard(&self, store: StoreKind) -> Option<Usage> {
         let mut shards = BTreeMap::new();
         for (role, &(_, usage)) in &self.stores {
             if let Peer::Store { kind, shard, .. } = *role

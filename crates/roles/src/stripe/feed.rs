@@ -3,7 +3,7 @@
 //! The feed is not stored. It is joined on demand from the commit batches and the batches, so a
 //! store that is twenty minutes behind reads the same records as one that has caught up.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -21,8 +21,10 @@ use super::RegionBatches;
 use super::splice::splice;
 use crate::hubs_of;
 
-/// The latest records are kept, for the stores that are fed less often.
-const CACHED: usize = 256;
+/// The records that were made last are kept, for the stores that are a little behind their first reader.
+const CACHED: usize = 512;
+/// A record is also made for any reader that has acked one of this many folds before it.
+const NEAR_FOLDS: u64 = 128;
 pub(crate) const CACHED_BYTES: usize = 8 << 20;
 /// What an empty record counts for against the size of one read.
 const RECORD_BYTES: usize = 512;
@@ -30,14 +32,16 @@ const RECORD_BYTES: usize = 512;
 #[derive(Default)]
 struct FeedCache {
     records: BTreeMap<(Index, Buckets), Bytes>,
+    /// Their keys, in the order that they were made.
+    order: VecDeque<(Index, Buckets)>,
     bytes: usize,
 }
 
 pub(super) struct Feed {
     pub(super) cluster: Arc<Cluster>,
     pub(super) publisher: Publisher,
-    /// The buckets of each reader.
-    shards: BTreeSet<Buckets>,
+    /// The buckets of each reader, and the last fold that it has acked.
+    readers: BTreeMap<Peer, (Buckets, Index)>,
     cache: FeedCache,
     /// What each store last said of its applying.
     pub(super) usages: BTreeMap<Peer, Usage>,
@@ -47,13 +51,25 @@ pub(super) struct Feed {
 
 impl Feed {
     pub(super) fn new(cluster: Arc<Cluster>) -> Self {
-        let (shards, cache, usages, is_pressed) = Default::default();
-        Self { cluster, publisher: Publisher::new(TapeId::Feed), shards, cache, usages, is_pressed }
+        let (readers, cache, usages, is_pressed) = Default::default();
+        Self {
+            cluster,
+            publisher: Publisher::new(TapeId::Feed),
+            readers,
+            cache,
+            usages,
+            is_pressed,
+        }
     }
 
     pub(super) fn requested(&mut self, now: Instant, from: Peer, message: &TapeMessage) {
         self.publisher.requested(now, from, message);
-        self.shards = self.publisher.followers().map(|it| buckets_of(&self.cluster, it)).collect();
+        match *message {
+            TapeMessage::Follow { after, .. } => {
+                self.readers.insert(from, (buckets_of(&self.cluster, from), after))
+            }
+            _ => self.readers.remove(&from),
+        };
     }
 
     pub(super) fn tick(
@@ -64,9 +80,9 @@ impl Feed {
         batches: &RegionBatches,
         effects: &mut Vec<Effect>,
     ) {
-        let Self { ref cluster, ref shards, ref mut cache, is_pressed, .. } = *self;
+        let Self { ref cluster, ref readers, ref mut cache, is_pressed, .. } = *self;
         let mut source =
-            FeedSource { cluster, shards, cache, commit_batches, base, fed, batches, is_pressed };
+            FeedSource { cluster, readers, cache, commit_batches, base, fed, batches, is_pressed };
         self.publisher.tick(now, &mut source, effects);
     }
 
@@ -109,7 +125,7 @@ fn is_urgent(reader: Peer) -> bool {
 
 struct FeedSource<'a> {
     cluster: &'a Cluster,
-    shards: &'a BTreeSet<Buckets>,
+    readers: &'a BTreeMap<Peer, (Buckets, Index)>,
     cache: &'a mut FeedCache,
     commit_batches: CommittedTape<'a>,
     base: FoldNumber,
@@ -134,6 +150,11 @@ impl RecordSource for FeedSource<'_> {
         }
     }
 
+    /// Any store that waited might be left behind by a log that is over its budget.
+    fn is_urgent(&self, reader: Peer) -> Option<bool> {
+        Some(is_urgent(reader) || self.is_pressed)
+    }
+
     fn read_for(&mut self, reader: Peer, first: Index, max_bytes: usize) -> Vec<Bytes> {
         let buckets = buckets_of(self.cluster, reader);
         let (mut records, mut bytes) = (Vec::new(), 0);
@@ -154,9 +175,10 @@ impl FeedSource<'_> {
         if let Some(record) = self.cache.records.get(&(fold, buckets)) {
             return record.clone();
         }
-        // The other readers are about to want a new fold too. An old fold is for a lone straggler.
-        let is_new = self.cache.records.last_key_value().is_none_or(|((last, _), _)| *last < fold);
-        let others = self.shards.iter().copied().filter(|other| is_new && *other != buckets);
+        let near = self.readers.values().filter(|(_, it)| (1..=NEAR_FOLDS).contains(&(fold - *it)));
+        let is_wanted =
+            |it: &Buckets| *it != buckets && !self.cache.records.contains_key(&(fold, *it));
+        let others = BTreeSet::from_iter(near.map(|(other, _)| *other).filter(is_wanted));
         let shards = Vec::from_iter([buckets].into_iter().chain(others));
         let commit_batch =
             self.commit_batches.get(fold).expect("the feed lies within the commit batches");
@@ -172,10 +194,11 @@ impl FeedCache {
     fn keep(&mut self, fold: Index, shard: Buckets, record: Bytes) {
         self.bytes += record.len();
         self.records.insert((fold, shard), record);
+        self.order.push_back((fold, shard));
         while (self.records.len() > CACHED || self.bytes > CACHED_BYTES)
-            && let Some((_, oldest)) = self.records.pop_first()
+            && let Some(oldest) = self.order.pop_front()
         {
-            self.bytes -= oldest.len();
+            self.bytes -= self.records.remove(&oldest).expect("a record is kept only once").len();
         }
     }
 }
