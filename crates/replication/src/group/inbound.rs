@@ -172,6 +172,8 @@ impl RaftGroup {
         }
         (member.replica_state, member.fitness) = (replica_state, raft.fitness);
         (member.heard_at, member.awaits_registration) = (now, claim.is_some());
+        member.has_new_disk =
+            replica_state != ReplicaState::Empty && claim.is_some_and(|it| it.id != it.last_id);
         member.sponsors_me = raft.to_sponsored && replica_state == ReplicaState::Registered;
         // A late message from a lost branch of the log was sent to another boot.
         if raft.to_boot == Some(self.config.boot) {

@@ -9,13 +9,17 @@
 //!    no later registration of the third, has missed no commit and no election.
 //! 3. It therefore **sponsors** the other survivor, which counts beside it as if vouched for.
 //!
+//! An operator's word waives a suspension, and two replicas can then commit without the sponsor. So a
+//! replica sponsors only by a suspension that is newer than any word which it has been given, or may
+//! have missed while it was down. The leader renews the suspension of a member that is still away.
+//!
 //! The price is that the third cannot stand in for a survivor until both have taken it back. That is
 //! so after any restart, so only a member that is presumed dead is suspended. A wrong presumption
 //! costs only progress. `journal/second-restart.md` has the whole argument.
 
 use std::time::Duration;
 
-use meridian_model::{Instant, Lane, Peer};
+use meridian_model::{Index, Instant, Lane, Peer};
 use meridian_protocol::ReplicaState::{self, Empty, Registered, Unregistered, Vouched};
 use meridian_protocol::timing::{FAILURE_TIMEOUT, HEARTBEAT};
 
@@ -28,6 +32,16 @@ const SILENCE: Duration = Duration::from_secs(60);
 const SILENCE_AFTER_A_SIGN: Duration = Duration::from_millis(300);
 /// An older sign does not explain a silence.
 const SIGN_LASTS: Duration = Duration::from_secs(2);
+/// By when a word that the leader was given has reached the other survivor too.
+const WORD_SPREADS: Duration = Duration::from_secs(1);
+
+/// The last operator's word that this boot was given.
+#[derive(Debug, Default)]
+pub(super) struct LastWord {
+    /// Where the log ended then.
+    after: Index,
+    renew_at: Instant,
+}
 
 impl MemberState {
     fn is_presumed_dead(&self, now: Instant) -> bool {
@@ -65,10 +79,16 @@ impl RaftGroup {
 
     /// The member that this replica sponsors.
     pub(super) fn sponsored(&self) -> Option<usize> {
-        let suspension = self.suspension().filter(|it| self.registrations().is_binding(*it))?;
-        let may_sponsor = suspension.member() != self.me && self.replica_state() == Registered;
-        (0..self.members.len())
-            .find(|at| may_sponsor && ![self.me, suspension.member()].contains(at))
+        let suspension = self.registrations().binding_suspension()?;
+        let third = suspension.member();
+        let may_sponsor = third != self.me
+            && self.is_suspended(third)
+            && self.replica_state() == Registered
+            && suspension.index > self.members[third].reinstated_through
+            && suspension.index > self.incarnation.max(self.last_word.after);
+        let other = (0..self.members.len()).find(|at| ![self.me, third].contains(at))?;
+        // The original of a copied disk may run on, and take itself for a sponsor.
+        (may_sponsor && !self.members[other].has_new_disk).then_some(other)
     }
 
     /// What a vote or an ack counts for here, if its member was in this state.
@@ -105,6 +125,8 @@ impl RaftGroup {
 
     /// At an operator's word, a suspended member that is in reach counts again.
     pub(super) fn waive_suspension(&mut self) {
+        let renew_at = self.timer.due + WORD_SPREADS;
+        self.last_word = LastWord { after: Index(self.node.last_index()), renew_at };
         if let Some(suspension) = self.suspension()
             && self.members[suspension.member()].round_trip.is_some()
         {
@@ -127,13 +149,31 @@ impl RaftGroup {
         }
     }
 
+    /// Repeats a suspension that is older than a word, or than a survivor's registration.
+    pub(super) fn renew_suspension(&mut self, now: Instant) {
+        let Some(suspension) = self.suspension().filter(|_| self.is_leader()) else { return };
+        let is_registered_since =
+            |at| self.registrations().latest(at).is_some_and(|it| it.index > suspension.index);
+        let has_had_word =
+            suspension.index <= self.last_word.after && now >= self.last_word.renew_at;
+        if (has_had_word || (0..self.members.len()).any(is_registered_since))
+            && !is_registered_since(suspension.member())
+            && !self.is_transferring()
+        {
+            let _ = self.node.propose(Suspension::context(suspension.member()), Vec::new());
+        }
+    }
+
     /// Whether to propose a suspended member's registration. That ends the sponsorship at once, so
-    /// the group must be able to commit without it.
+    /// the group must be able to commit without it. A survivor that was last heard before that
+    /// member may have stopped since.
     pub(super) fn may_reinstate(&self, now: Instant, suspension: Suspension) -> bool {
+        let is_running = |member: &MemberState| {
+            now - member.heard_at <= FAILURE_TIMEOUT
+                && member.heard_at >= self.members[suspension.member()].heard_at
+        };
         let state = |at: usize| match &self.members[at] {
-            member if at == self.me || now - member.heard_at <= FAILURE_TIMEOUT => {
-                member.replica_state
-            }
+            member if at == self.me || is_running(member) => member.replica_state,
             _ => Empty,
         };
         self.members[suspension.member()].progress.acked >= suspension.index

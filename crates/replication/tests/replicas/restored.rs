@@ -1,8 +1,9 @@
 //! A whole region of the merger's voters comes back from backups, whether or not its hosts know it.
 
+use meridian_model::{Index, Instant, codec};
 use meridian_protocol::ForkCheck::Vouched;
 use meridian_protocol::ReplicaState::Registered;
-use meridian_protocol::{AdminCommand, BootId, TailDigest};
+use meridian_protocol::{AdminCommand, BootId, TailDigest, TapeOffer};
 use raft::eraftpb::MessageType::MsgAppend;
 
 use crate::disk::TAPE;
@@ -124,4 +125,24 @@ fn a_snapshot_whose_uncommitted_record_is_not_the_one_that_was_copied_is_old() {
         TailDigest { tape: TAPE, boot, head, fingerprint: Some(1) },
     );
     assert!(group.status().outrun);
+}
+
+#[test]
+fn a_replica_with_no_leader_takes_only_a_matching_copy_as_proof_of_a_commit() {
+    let mut rig = GroupHarness::mirrored(3);
+    assert!(rig.elects(0, &[0, 1, 2]));
+    rig.propose(0, "in doubt", &[0]);
+    rig.restart(0);
+    let group = &mut rig.replicas[0].group;
+    group.compare_tails(Instant::ZERO, [].into_iter(), true, &mut Vec::new());
+    let (boot, head, holder) = (group.status().boot, group.last_index(), peer(MERGER, 3));
+    let digest = |record: &str| {
+        let fingerprint = Some(codec::extend_hash(head.0, record.as_bytes()));
+        TailDigest { tape: TAPE, boot, head, fingerprint }
+    };
+    group.on_offers(holder, &[TapeOffer { tape: TAPE, base: Index::ZERO, head }]);
+    group.on_tail_digest(holder, digest("a lost tail"));
+    assert_eq!(group.copied_while_leaderless(), Some(head.previous()));
+    group.on_tail_digest(peer(MERGER, 4), digest("in doubt"));
+    assert_eq!(group.copied_while_leaderless(), Some(head));
 }

@@ -143,3 +143,128 @@ fn a_survivor_with_no_leader_learns_from_the_other_what_was_committed() {
     assert!(rig.records(1).is_empty());
     assert!(rig.reaches(SURVIVORS, |rig| rig.records(1) == ["acked"]));
 }
+
+/// Member 1 helps to commit a record without member 0, which goes on running. Its disk is then put back.
+fn commit_with_the_third_and_forget(rig: &mut GroupHarness) {
+    let old = rig.backup(1);
+    assert!(rig.elects(1, &[1, 2]));
+    rig.propose(1, "acked", &[1, 2]);
+    assert_eq!(rig.records(1), ["acked"]);
+    rig.restore(1, old);
+}
+
+fn survivors_go_on(rig: &mut GroupHarness) -> bool {
+    rig.only_candidate = 0;
+    rig.registers(1, SURVIVORS)
+}
+
+#[test]
+fn a_word_ends_the_sponsorship_of_a_survivor_that_cannot_reach_the_third() {
+    let mut rig = led_by_the_first(3);
+    suspend_the_third(&mut rig);
+    rig.measure_links(|from, to| (from != 0 && to != 0).then_some(1));
+    rig.vouch(ALL);
+    commit_with_the_third_and_forget(&mut rig);
+    assert!(!survivors_go_on(&mut rig));
+}
+
+#[test]
+fn a_survivor_that_was_down_for_the_word_does_not_sponsor_by_the_waived_suspension() {
+    let mut rig = led_by_the_first(3);
+    suspend_the_third(&mut rig);
+    rig.vouch(&[1, 2]);
+    rig.restart(0);
+    rig.replicas[0].group.vouch();
+    assert!(rig.elects(1, SURVIVORS) && rig.registers(0, SURVIVORS));
+    commit_with_the_third_and_forget(&mut rig);
+    assert!(!survivors_go_on(&mut rig));
+}
+
+#[test]
+fn a_word_beside_a_member_that_stays_dead_interrupts_the_sponsorship_only_briefly() {
+    let mut rig = led_by_the_first(3);
+    suspend_the_third(&mut rig);
+    lose_the_third(&mut rig, 1);
+    rig.vouch(&[0]);
+    rig.propose(0, "between the two words", SURVIVORS);
+    rig.vouch(&[1]);
+    assert!(rig.reaches(SURVIVORS, |rig| rig.replicas[1].group.status().sponsored.is_some()));
+    rig.restart(0);
+    assert!(rig.elects(1, SURVIVORS));
+}
+
+#[test]
+fn a_disk_that_is_known_to_be_a_copy_has_no_sponsor() {
+    let mut rig = led_by_the_first(3);
+    suspend_the_third(&mut rig);
+    rig.replace(1, rig.backup(1).copied());
+    assert!(rig.reaches(SURVIVORS, |rig| rig.replicas[0].group.status().sponsored.is_none()));
+}
+
+/// In the first story member 1 only restarts, and the survivors must go on. In the others it has
+/// forgotten a record, which it committed with the third after a word, or with a clone of member 0.
+#[test]
+fn survivors_that_must_go_on_have_the_same_disks_as_two_that_have_missed_a_record() {
+    let disks_after = |story: fn(&mut GroupHarness)| {
+        let mut rig = led_by_the_first(3);
+        suspend_the_third(&mut rig);
+        story(&mut rig);
+        (rig.backup(0), rig.backup(1), rig.replicas[0].group.status())
+    };
+    let restarted = disks_after(|rig| rig.restart(1));
+    let vouched = disks_after(|rig| {
+        rig.vouch(&[1, 2]);
+        commit_with_the_third_and_forget(rig);
+    });
+    let cloned = disks_after(|rig| {
+        let (old, original) = (rig.backup(1), rig.replace(0, rig.backup(0)));
+        assert!(rig.elects(1, SURVIVORS) && rig.registers(0, SURVIVORS));
+        rig.propose(1, "acked", SURVIVORS);
+        assert_eq!(rig.records(1), ["acked"]);
+        rig.restore(1, old);
+        rig.reroute(0, original);
+    });
+    for (first, second, status) in [vouched, cloned] {
+        assert!(first.is_same_as(&restarted.0) && second.is_same_as(&restarted.1));
+        assert_eq!(status, restarted.2);
+    }
+}
+
+/// The leader has logged the registration of the third's empty successor, and member 1 has not acked it.
+fn restart_as_a_successor_registers() -> GroupHarness {
+    let mut rig = led_by_the_first(3);
+    suspend_the_third(&mut rig);
+    rig.wipe(2);
+    rig.loses = |it| (it.from, it.kind) == (1, Some(MsgAppendResponse));
+    assert!(rig.reaches(ALL, |rig| rig.replicas[0].group.status().sponsored.is_none()));
+    rig.restart(1);
+    rig.loses = |_| false;
+    rig
+}
+
+// Known issue: restart-as-a-successor-registers.
+#[test]
+#[should_panic(expected = "the group waits")]
+fn a_survivor_restarts_while_a_successors_registration_is_in_flight() {
+    assert!(restart_as_a_successor_registers().registers(2, ALL), "the group waits");
+}
+
+#[test]
+fn a_word_ends_the_wait_of_a_survivor_that_restarted_as_a_successor_registered() {
+    let mut rig = restart_as_a_successor_registers();
+    rig.reaches(ALL, |rig| !rig.leads(0));
+    rig.vouch(ALL);
+    assert!(rig.registers(1, ALL) && rig.registers(2, ALL));
+}
+
+#[test]
+fn a_successor_is_not_registered_beside_a_survivor_that_has_only_just_stopped() {
+    let mut rig = led_by_the_first(3);
+    suspend_the_third(&mut rig);
+    rig.propose(0, "acked", SURVIVORS);
+    rig.wipe(2);
+    assert!(rig.reaches(ALL, |rig| rig.replicas[2].group.leader().is_some()));
+    (0..100).for_each(|_| rig.step(&[0, 2]));
+    rig.restart(1);
+    assert!(rig.registers(1, ALL) && rig.registers(2, ALL));
+}
