@@ -157,6 +157,9 @@ impl Agent {
         }
         match message {
             _ if cluster.membership(from) == Membership::Removed => {}
+            NodeMessage::Has(theirs) if theirs > cluster.version() => {
+                effects.push(AgentEffect::Send(from, NodeMessage::Has(cluster.version())));
+            }
             NodeMessage::Has(_) => {}
             NodeMessage::Configuration(theirs) => {
                 let is_news = |it: &Cluster| {
@@ -246,6 +249,15 @@ impl Agent {
             if !changes.is_empty() {
                 let amend = NodeMessage::Amend(Amendment { expects: version, changes });
                 orders.extend(Self::deciders(cluster).map(|node| (node, amend.clone())));
+            }
+            if self.steward.must_lift_drains(now)
+                && let Some(lifted) = cluster.without_drains()
+            {
+                orders.push((self.me, NodeMessage::of(&lifted)));
+            }
+            // No fold tells the other regions of a version whose drains have been lifted.
+            if cluster.moves().iter().any(|it| it.role.region() == hub.region()) {
+                orders.extend(Self::deciders(cluster).map(|it| (it, NodeMessage::Has(version))));
             }
         } else {
             self.steward = Steward::default();

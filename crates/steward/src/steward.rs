@@ -3,9 +3,10 @@
 
 use std::collections::BTreeMap;
 use std::fmt;
+use std::time::Duration;
 
-use meridian_model::Region;
 use meridian_model::cluster::{Change, Membership, Move, RoleName, SetStage, Version};
+use meridian_model::{Instant, Region};
 use serde::{Deserialize, Serialize};
 
 use crate::moves::{Decision, Situation, StageWatch};
@@ -16,6 +17,8 @@ use crate::{NodeMessage, Placement};
 /// If more than one in so many of a region's nodes are silent, and more than one, the cause is
 /// probably one that will pass, such as a rack's power. Copying all their data would only add load.
 const MANY_IS_ONE_IN: usize = 5;
+/// If the log has not given a draining replica back within this long, it may be waiting for it.
+const LOG_IS_STUCK_AFTER: Duration = Duration::from_secs(3);
 
 /// Why a steward leaves some roles where they are, until an operator acts.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -46,6 +49,8 @@ pub(crate) struct Steward {
     /// By the first shard of each.
     sets: BTreeMap<(RoleName, SetStage), SetWatch>,
     version: Version,
+    /// Since when it has been proposing to give a draining replica back.
+    recalling_since: Option<Instant>,
     pub(crate) impasses: Vec<Impasse>,
 }
 
@@ -62,6 +67,7 @@ impl Steward {
         let disks =
             at.census.last_reports().filter_map(|(node, it)| Some((node, it.disk.as_ref()?)));
         let mut plan = Placement::new(at.cluster, at.census.silences().into_keys(), disks);
+        let recalling_since = self.recalling_since.take().unwrap_or(at.now);
         for stage in &mut self.stages {
             let Move { role, from, to, .. } = stage.subject;
             let is_repair = stage.subject.is_repair || at.is_dead(from);
@@ -73,6 +79,9 @@ impl Steward {
                 }
                 Decision::Advance => vec![Change::Advance(role)],
                 Decision::Retry => {
+                    if stage.subject.has_stopped_a_replica() {
+                        self.recalling_since = Some(recalling_since);
+                    }
                     vec![Change::Abandon(role), Change::Queue { role, to, is_repair }]
                 }
                 Decision::Abandon => vec![Change::Abandon(role)],
@@ -83,6 +92,11 @@ impl Steward {
         self.impasses = empty_nodes(at, region, &mut plan);
         plan.changes.extend(self.pass_sets(at, region, orders));
         plan.changes
+    }
+
+    /// Whether a draining replica must be given back without the log.
+    pub(crate) fn must_lift_drains(&self, now: Instant) -> bool {
+        self.recalling_since.is_some_and(|since| now - since >= LOG_IS_STUCK_AFTER)
     }
 
     fn pass_sets(

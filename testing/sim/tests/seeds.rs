@@ -74,16 +74,12 @@ fn a_write_is_acked_in_time_when_many_links_break_between_distant_regions() {
     replay(750_900_599);
 }
 
-// Known issue: changes-never-end.
 #[test]
-#[should_panic(expected = "still waiting for every move and repair to end")]
 fn the_regions_open_again_after_faults_among_moves_and_reshards() {
     replay(480_000_111);
 }
 
-// Known issue: changes-never-end.
 #[test]
-#[should_panic(expected = "still waiting for every move and repair to end")]
 fn moves_and_reshards_end_once_the_faults_among_them_have() {
     replay(480_000_231);
 }

@@ -1,7 +1,8 @@
 //! The configuration: which nodes a cluster has now, and where each role runs.
 //!
 //! The first is the cluster file. Each later one is made by [`Cluster::amend`](super::Cluster::amend),
-//! and committed whole in a fold. So whoever has one may pass it on.
+//! and committed whole in a fold. So whoever has one may pass it on. The one exception is derived
+//! from a committed one, by [`Cluster::without_drains`](super::Cluster::without_drains).
 //!
 //! **The numbers of nodes, copies and gateways are never reused.** So a message that is sent by a
 //! stale configuration reaches the right role, or nobody.

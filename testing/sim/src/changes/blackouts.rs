@@ -19,9 +19,15 @@ use crate::world::World;
 const HUB: Peer = Peer::Hub { region: Region(0), lane: Lane(0) };
 const STRIPE: Peer = Peer::Stripe { region: Region(0), stripe: Stripe(0), lane: Lane(0) };
 const MOMENT: Duration = Duration::from_secs(1);
+const REGIONS: &[&str] = &["east", "central", "west"];
 
-fn survives_a_blackout(role: Peer, is_due: fn(&World, Peer) -> bool, within: Duration) {
-    let file = ClusterFile::compact(ClusterId(1), &["east", "central", "west"], 3, 1);
+fn survives_a_blackout(
+    regions: &[&str],
+    role: Peer,
+    is_due: fn(&World, Peer) -> bool,
+    within: Duration,
+) {
+    let file = ClusterFile::compact(ClusterId(1), regions, 3, 1);
     let story = async move |sim: &Sim| {
         sim.world().start_agents();
         sim.world().await_within("the move to end", CONVERGENCE);
@@ -49,8 +55,17 @@ fn survives_a_blackout(role: Peer, is_due: fn(&World, Peer) -> bool, within: Dur
 #[test]
 fn a_blackout_while_a_replica_drains_needs_no_operator() {
     for role in [HUB, STRIPE] {
-        survives_a_blackout(role, |world, role| world.cluster().is_draining(role), MOMENT / 2);
+        survives_a_blackout(REGIONS, role, is_draining, MOMENT / 2);
     }
+}
+
+#[test]
+fn a_blackout_while_a_hub_of_the_only_region_drains_needs_no_operator() {
+    survives_a_blackout(&REGIONS[..1], HUB, is_draining, MOMENT / 10);
+}
+
+fn is_draining(world: &World, role: Peer) -> bool {
+    world.cluster().is_draining(role)
 }
 
 #[test]
@@ -66,5 +81,5 @@ fn nor_does_one_while_its_registered_successor_waits_for_other_regions_batches()
         world.cluster().move_of(role).is_some_and(|it| it.stage == Stage::Joining)
             && world.status(role).is_some_and(has_records)
     };
-    survives_a_blackout(STRIPE, is_backfilling, MOMENT / 20);
+    survives_a_blackout(REGIONS, STRIPE, is_backfilling, MOMENT / 20);
 }

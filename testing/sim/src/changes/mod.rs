@@ -216,17 +216,11 @@ impl Upheaval {
         }
     }
 
-    /// A restarted replica needs an operator's word while a member of its group cannot come back: its
-    /// machine is destroyed, or it is a draining hub whose return no other region can commit.
+    /// A restarted replica needs an operator's word while a member of its group is on a destroyed machine.
     fn vouch_beside_the_missing(&self) {
         let (world, destroyed) = (self.sim.world(), self.destroyed.borrow());
         let cluster = world.cluster();
-        let is_missing = |peer: Peer| {
-            cluster.host(peer).is_some_and(|host| destroyed.contains(&host))
-                || (cluster.is_draining(peer)
-                    && cluster.regions().len() == 1
-                    && matches!(peer, Peer::Hub { .. }))
-        };
+        let is_missing = |peer| cluster.host(peer).is_some_and(|host| destroyed.contains(&host));
         let is_excused = |peer: &Peer| {
             !world.was_put_back(*peer)
                 && members_beside(&cluster, *peer).into_iter().any(is_missing)

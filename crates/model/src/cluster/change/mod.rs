@@ -91,12 +91,27 @@ impl Cluster {
             return Err(ChangeError::Overtaken(last));
         }
         amendment.changes.iter().try_for_each(|change| next.apply(change))?;
+        let is_next_reserved = self.moves().iter().any(Move::has_stopped_a_replica);
         next.config.version = Version {
             timeline: timeline.max(last.timeline),
-            number: last.number.saturating_add(1),
+            number: last.number.saturating_add(1 + u64::from(is_next_reserved)),
         };
         next.check().map_err(|broken| ChangeError::Refused(broken.0))?;
         Ok(next)
+    }
+
+    /// This configuration with every draining replica running again, and its move queued; or `None`
+    /// if none drains. It needs no fold, since the log may be waiting for one of those replicas.
+    ///
+    /// Whoever derives it gets the same, and [`Cluster::amend`] skips its number. So no two
+    /// configurations share a version, and whatever the log commits next outranks it.
+    pub fn without_drains(&self) -> Option<Self> {
+        let mut next =
+            self.moves().iter().any(Move::has_stopped_a_replica).then(|| self.clone())?;
+        let drains = next.config.moves.iter_mut().filter(|it| it.has_stopped_a_replica());
+        drains.for_each(|it| it.stage = Stage::Queued);
+        next.config.version.number = self.version().number.saturating_add(1);
+        Some(next)
     }
 
     /// Makes one change, and leaves the version alone. A refused change has no effect.
@@ -298,6 +313,10 @@ impl Cluster {
 }
 
 impl Move {
+    pub fn has_stopped_a_replica(&self) -> bool {
+        self.role.lane().is_some() && self.stage == Stage::Draining
+    }
+
     /// Two holders of a role in one region never move together. A planned move of a replica also
     /// waits for those abroad, since they hold copies of its log.
     fn waits_for(&self, other: &Self) -> bool {
