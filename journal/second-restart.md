@@ -51,6 +51,17 @@ Two stories that used to wait can now lose a record. In each, A runs on unheard 
 - A's disk is cloned and started while A still runs and C is dead. That is two bad disks at once, outside the fault model.
 - An operator vouches for B and a suspended C while A still runs. The runbook says to stop A.
 
+No rule inside the group closes those two and keeps the second restart. In both, A's state and B's disk are what they would be had B only restarted, and C is silent in all three.
+[A test](../crates/replication/tests/replicas/suspended.rs) compares the disks byte for byte. Only the time that has passed differs, and a paused A's clock does not show it.
+
+Three neighbouring stories could be told apart, and are closed. Each has a test that failed first. The model has no waivers, so it covers none of them.
+
+| story | rule |
+|---|---|
+| A is given the word too, but cannot reach C, and so went on sponsoring. | A sponsor's suspension is newer than its last word. The leader renews it a second later. |
+| A is down for the word, and is then registered before C. | It is newer than the sponsor's registration too. The leader renews it with each. |
+| The clone's host knows that its disk is a copy. | Such a disk has no sponsor. |
+
 ## Options
 
 | option | why not |

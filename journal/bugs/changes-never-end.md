@@ -6,7 +6,7 @@ A sweep of 480000000..480000300, ten times CI's range, failed at 480000111 and 4
 
 Each has a blackout, with a lost disk shortly before it. In both, only the first region's sequencer has registered replicas at the end. In 480000111 the merger keeps electing leaders and losing them, and has reached term 397.
 
-## Not fixed yet
+## The cause
 
 Both traces have the same three steps. A move stops a replica's old holder to drain it. Another member of that group loses its disk. Then every machine loses power.
 
@@ -17,8 +17,10 @@ Both traces have the same three steps. A move stops a replica's old holder to dr
 
 The drained holder's machine is up, with its folder. But only a new configuration starts it again, and none is committed after the blackout.
 `stranded_hub` recalls such a holder only if it is a hub, and its cluster has one region. In 480000111 the simulated operator gives the hubs no word, since a member is down.
-Neither a wider recall nor that word has been tried.
 
-## Test
+## The fix
 
-Both seeds are expected to fail, in `testing/sim/tests/seeds.rs`. No story forces the case, so a change to a role may redraw them.
+A steward that has proposed a draining replica's return for 3 s in vain derives the next configuration itself, with every drain queued again. Amendments skip that version, so whatever the log commits next outranks it.
+If the drain's end was already on the merger's tape, it may still commit. The successor then starts as after a lost disk.
+
+Before, 22 of 2,600 fresh seeds hung. Those and the two above now pass, though the change redraws runs. One, 400010289, had another cause, which was not traced: a stream shard had no donor.
