@@ -24,10 +24,9 @@ SEARCHES = {
     "ten most overdue": {"where": OVERDUE, "sort": ETA, **TEN},
     "ten last due": {"where": LOADED, "sort": ETA | {"descending": True}, **TEN},
     "count of a status": {"where": LOADED, **COUNT},
-}
-SLOW_SEARCHES = {
     "ten least overdue": {"where": OVERDUE, "sort": ETA | {"descending": True}, **TEN},
     "count of a range": {"where": OVERDUE, **COUNT},
+    "any ten, for comparison": {"where": LOADED, **TEN},
 }
 
 
@@ -45,7 +44,8 @@ def cpu_seconds(parent: int) -> float:
 
 
 def time_searches(address: str, searches: dict[str, dict], seconds: float) -> None:
-    end, waits, counts = time.monotonic() + seconds, {name: [] for name in searches}, {}
+    end, counts = time.monotonic() + seconds, {}
+    waits: dict[str, list[float]] = {name: [] for name in searches}
     while time.monotonic() < end:
         for name, search in searches.items():
             began, answer = time.monotonic(), call(address, "search", search)
@@ -75,8 +75,7 @@ def measure(bench: int, address: str, kind: str, seconds: float) -> None:
     time.sleep(seconds / 2 - 5)
     print(f"{kind}: {(cpu_seconds(bench) - before) / (seconds / 2 - 5):.2f} cores")
     if kind == "ordered":
-        time_searches(address, SEARCHES, seconds / 2 - 6)
-        time_searches(address, SLOW_SEARCHES, 4)
+        time_searches(address, SEARCHES, seconds / 2 - 2)
 
 
 def main(binary: str, kind: str, seconds: str, *workload: str) -> None:

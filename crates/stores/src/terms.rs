@@ -18,7 +18,7 @@ pub struct Term(Vec<u8>);
 pub(crate) struct TermKinds {
     exact: bool,
     words: bool,
-    ordered: bool,
+    pub(crate) ordered: bool,
 }
 
 /// The first byte of an `ordered` attribute's term. A hash of the attribute's name follows, and then

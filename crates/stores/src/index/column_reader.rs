@@ -14,19 +14,20 @@ use super::lexicon::Posting;
 use super::overflow::Overflow;
 use super::recent::AsOf;
 use super::rows::{ColumnId, DocId, RowTable, Zone, damaged};
+use super::sketch::{Sketch, WantedCodes};
 use super::spans::{KeyPrefix, Span};
 use super::{Index, IndexShared, page};
 use crate::terms::OrderedTerm;
 use crate::{AnswerResult, ITEM_WORK, LOOKUP_WORK, QueryView, Term};
 
 /// How many recent changes, postings or values one step reads.
-const STEP: usize = 1 << 16;
+pub(super) const STEP: usize = 1 << 16;
 /// The same, while each may need a lookup in the overflow.
 const OVERFLOW_STEP: usize = 1 << 9;
 
 /// The work of passing over one change; and of examining a value or a recent posting.
-const SCAN_WORK: usize = 2;
-const EXAMINE_WORK: usize = 16;
+pub(super) const SCAN_WORK: usize = 2;
+pub(super) const EXAMINE_WORK: usize = 16;
 /// The work of taking one word of flushed postings.
 const WORD_WORK: usize = 6;
 /// The work of finding an entity's last change in memory.
@@ -40,6 +41,11 @@ pub(super) trait ValueSink {
     fn wants(&self, value: &[u8]) -> bool;
 
     fn take(&mut self, entity: DocId, value: &[u8]) -> AnswerResult<()>;
+
+    /// Where its entities go, if it needs no values and wants all that are strictly inside its span.
+    fn matches(&mut self) -> Option<&mut DocSet> {
+        None
+    }
 
     /// Whether to give it a block's greatest values first.
     fn is_descending(&self) -> bool {
@@ -55,6 +61,14 @@ pub(super) trait ValueSink {
     fn wants_block(&mut self, _block: &Range<DocId>, _page: Span) -> AnswerResult<bool> {
         Ok(true)
     }
+}
+
+struct BlockToRead {
+    entities: Range<DocId>,
+    /// It holds every value of the block that may be wanted.
+    span: Span,
+    /// Whether the span of its whole page has been learnt.
+    is_span_known: bool,
 }
 
 pub(super) struct ColumnReader<'a> {
@@ -109,16 +123,20 @@ impl ColumnReader<'_> {
     pub(super) fn read_values(&self, sink: &mut impl ValueSink) -> AnswerResult<()> {
         self.read_recent_values(sink)?;
         self.zones().try_for_each(|zone| self.read_overflowed_values(zone, sink))?;
+        // Taking entities unread needs the list of the changed ones, which a few pages are not worth.
+        let listing = self.index.retained(self.view)?.recent.len() * SCAN_WORK;
+        let takes_unread =
+            sink.matches().is_some() && self.among.len() as usize * LOOKUP_WORK > listing;
+        let changed = takes_unread.then(|| self.changed()).transpose()?;
         for zone in self.zones() {
             let mut wanted = sink.span();
-            let mut blocks = self.blocks(zone, wanted)?;
-            blocks.sort_by_cached_key(|(_, span)| sink.urgency(span.unwrap_or(Span::ALL)));
-            for (block, span) in blocks {
-                let page = span.unwrap_or(Span::ALL);
-                if span.is_none()
-                    || (!page.intersect(wanted).is_empty() && sink.wants_block(&block, page)?)
+            let mut blocks = self.blocks(zone, changed.as_ref(), sink)?;
+            blocks.sort_by_key(|block| sink.urgency(block.span));
+            for BlockToRead { entities, span, is_span_known } in blocks {
+                if !is_span_known
+                    || (!span.intersect(wanted).is_empty() && sink.wants_block(&entities, span)?)
                 {
-                    self.read_block(block, span.is_some(), sink)?;
+                    self.read_block(entities, is_span_known, sink)?;
                     wanted = sink.span();
                 }
             }
@@ -226,13 +244,7 @@ impl ColumnReader<'_> {
 
     /// Every entity that [has changed](Self::has_changed). It holds for pages that are read later.
     fn changed(&self) -> AnswerResult<DocSet> {
-        let (mut changed, mut left) = (DocSet::empty(self.entities), usize::MAX);
-        while left > 0 {
-            let shared = self.index.retained(self.view)?;
-            let recent = shared.recent.as_of(self.view.at);
-            self.view.meter.spend(SCAN_WORK * recent.len().min(STEP))?;
-            left = recent.visit_changed(self.column, left, STEP, |it| changed.insert(it));
-        }
+        let mut changed = self.changed_in_memory()?;
         let overflow = self.overflow(&*self.index.retained(self.view)?);
         for (overflow, zone) in overflow.iter().cycle().zip(self.zones()) {
             overflow.changes(zone, self.column, self.view.meter, |entity, _, _| {
@@ -249,15 +261,20 @@ impl ColumnReader<'_> {
             let (shared, after) = (self.index.retained(self.view)?, last.take());
             let (recent, meter) = (shared.recent.as_of(self.view.at), self.view.meter);
             let until = meter.spent() + (STEP * EXAMINE_WORK) as u64;
-            for it in recent.values_after(after).take_while(|_| meter.spent() < until) {
+            let values = recent.values_after(after).take(step(&shared));
+            meter.spend(SCAN_WORK * values.len())?;
+            for it in values {
+                last = Some(it.posting.change);
+                if !self.among.contains(it.posting.entity.into()) {
+                    continue;
+                }
                 meter.spend(EXAMINE_WORK)?;
-                if self.among.contains(it.posting.entity.into())
-                    && sink.wants(it.sort_key())
-                    && self.is_current(&shared, recent, it.posting)?
-                {
+                if sink.wants(it.sort_key()) && self.is_current(&shared, recent, it.posting)? {
                     sink.take(it.posting.entity.into(), it.sort_key())?;
                 }
-                last = Some(it.posting.change);
+                if meter.spent() >= until {
+                    break;
+                }
             }
             if last.is_none() {
                 return Ok(());
@@ -283,23 +300,66 @@ impl ColumnReader<'_> {
         (zone, self.index.layout.ordered_page(kind, self.column, offset))
     }
 
-    /// The zone's blocks that may have a value in `wanted`, with their spans where those are known.
-    fn blocks(&self, zone: Zone, wanted: Span) -> AnswerResult<Vec<(Range<DocId>, Option<Span>)>> {
-        let (layout, spans) =
-            (self.index.layout, self.index.retained(self.view)?.spans.of(zone, self.column));
-        let entities = layout.join(zone, 0)..layout.join(zone + 1, 0).min(self.entities);
-        let (size, mut blocks) = (layout.block_size(), Vec::new());
-        for block in entities.step_by(size as usize).map(|first| first..first + DocId::from(size)) {
-            if self.among.may_overlap(&block) {
-                self.view.meter.spend(CHECK_WORK)?;
-                let span =
-                    spans.get((layout.split(block.start).1 / size) as usize).copied().flatten();
-                if !span.unwrap_or(Span::ALL).intersect(wanted).is_empty() {
-                    blocks.push((block, span));
-                }
+    /// The zone's blocks that may have a value for the sink. Given the `changed` entities, it adds
+    /// the others that the sketch is certain of to the sink's matches, and needs no block for those.
+    fn blocks(
+        &self,
+        zone: Zone,
+        changed: Option<&DocSet>,
+        sink: &mut impl ValueSink,
+    ) -> AnswerResult<Vec<BlockToRead>> {
+        let (layout, shared) = (self.index.layout, self.index.retained(self.view)?);
+        let spans = shared.spans.of(zone, self.column);
+        let sketch = shared.sketches.get(&(zone, self.column)).cloned();
+        drop(shared);
+        let (wanted, mut blocks) = (sink.span(), Vec::new());
+        let sketch = sketch.as_deref().map(|it| (it, it.wanted(wanted, |value| sink.wants(value))));
+        for (nth, entities) in layout.blocks(zone, self.entities).enumerate() {
+            if !self.among.may_overlap(&entities) {
+                continue;
+            }
+            self.view.meter.spend(CHECK_WORK)?;
+            let known = spans.get(nth).copied().flatten();
+            let mut span = known.unwrap_or(Span::ALL).intersect(wanted);
+            if let Some((sketch, codes)) = sketch.as_ref().filter(|_| !span.is_empty()) {
+                let unread = changed.zip(sink.matches());
+                span = span.intersect(self.sift(&entities, sketch, codes, unread)?);
+            }
+            if !span.is_empty() {
+                blocks.push(BlockToRead { entities, span, is_span_known: known.is_some() });
             }
         }
         Ok(blocks)
+    }
+
+    /// The span of the block's values that may be wanted, and have not been taken unread.
+    fn sift(
+        &self,
+        block: &Range<DocId>,
+        sketch: &Sketch,
+        WantedCodes { possible, certain }: &WantedCodes,
+        mut unread: Option<(&DocSet, &mut DocSet)>,
+    ) -> AnswerResult<Span> {
+        let zone_words = self.index.layout.zone_size() / 64;
+        let certain = if unread.is_some() { certain } else { &(0..0) };
+        let (mut least, mut greatest, mut count) = (u32::MAX, 0, 0);
+        for nth in (block.start / 64) as usize..block.end.div_ceil(64) as usize {
+            let offsets = DocWord { nth: nth & (zone_words - 1), bits: self.among.word(nth) };
+            let mut taken = 0;
+            sketch.visit(offsets, |bit, code| {
+                // Half of the codes may be certain, so a branch on that would often be mispredicted.
+                let is_in = |codes: &Range<u32>| (codes.start <= code) & (code < codes.end);
+                (taken, count) = (taken | (bit * u64::from(is_in(certain))), count + 1);
+                if is_in(possible) != is_in(certain) {
+                    (least, greatest) = (least.min(code), greatest.max(code));
+                }
+            });
+            if let Some((changed, matches)) = &mut unread {
+                matches.insert_word(DocWord { nth, bits: taken & !changed.word(nth) });
+            }
+        }
+        self.view.meter.spend(SCAN_WORK * count)?;
+        Ok(if least > greatest { Span::EMPTY } else { sketch.span(least, greatest) })
     }
 
     fn read_block(

@@ -34,6 +34,10 @@ impl IndexColumns {
         self.names.iter().position(|known| known == name).map(|column| column as ColumnId)
     }
 
+    pub(super) fn ordered(&self) -> impl Iterator<Item = ColumnId> {
+        (0..).zip(&self.uses).filter(|(_, uses)| uses.ordered).map(|(column, _)| column)
+    }
+
     /// The column of this name, or none.
     pub(super) fn only(&self, name: &str) -> &[ColumnId] {
         self.named(name).map_or(&[], |column| &self.all[column as usize..=column as usize])

@@ -63,6 +63,10 @@ impl DocSet {
         self.0.iter().map(|word| u64::from(word.count_ones())).sum()
     }
 
+    pub(super) fn insert_all(&mut self, others: &Self) {
+        self.0.iter_mut().zip(&others.0).for_each(|(word, other)| *word |= other);
+    }
+
     pub(super) fn remove_all(&mut self, others: &Self) {
         self.0.iter_mut().zip(&others.0).for_each(|(word, other)| *word &= !other);
     }

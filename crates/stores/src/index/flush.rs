@@ -9,8 +9,9 @@
 //! at `through` or later take those from the changes. So a half-finished flush shows in no answer, and a
 //! flush that a crash interrupts is simply restarted.
 
+use std::collections::BTreeMap;
 use std::iter::Peekable;
-use std::sync::RwLock;
+use std::sync::{Arc, RwLock};
 
 use meridian_model::Position;
 use meridian_storage::engine::{Engine, Rows, Slice};
@@ -19,7 +20,8 @@ use super::IndexShared;
 use super::overflow::OverflowDelta;
 use super::page::{self, PostingList};
 use super::recent::{RecentChanges, ZoneDelta};
-use super::rows::{RowLayout, RowTable, Zone, peek_number};
+use super::rows::{ColumnId, RowLayout, RowTable, Zone, peek_number};
+use super::sketch::SketchBuilder;
 use crate::{Result, read, write};
 
 /// The effort, in bytes, charged for visiting a page, dropping a change and pruning a term.
@@ -108,6 +110,8 @@ pub(super) struct PostingFlush {
     zones: std::ops::Range<Zone>,
     gathering: Option<ZoneChanges>,
     open: Option<PatchedZone>,
+    /// For each ordered column, of the open zone.
+    sketches: BTreeMap<ColumnId, SketchBuilder>,
     /// How many of the terms in memory are still to be pruned.
     terms: usize,
     /// The pages for the next [`Self::commit`], by key. `None` deletes one.
@@ -116,12 +120,17 @@ pub(super) struct PostingFlush {
 
 impl PostingFlush {
     /// From now on, positions before `through` cannot be read.
-    pub(super) fn begin(lock: &RwLock<IndexShared>, through: Position) -> Self {
+    pub(super) fn begin(
+        lock: &RwLock<IndexShared>,
+        through: Position,
+        ordered: impl Iterator<Item = ColumnId>,
+    ) -> Self {
         let mut shared = write(lock);
         shared.floor = shared.floor.max(through);
         let zones = 0..shared.layout.zones(shared.entities);
         let (gathering, open, rewritten) = Default::default();
-        Self { through, zones, gathering, open, terms: usize::MAX, rewritten }
+        let sketches = ordered.map(|column| (column, SketchBuilder::new(shared.layout))).collect();
+        Self { through, zones, gathering, open, sketches, terms: usize::MAX, rewritten }
     }
 
     /// Does about `effort` bytes of work. It only reads the engine, so it may overlap an apply.
@@ -186,9 +195,13 @@ impl PostingFlush {
     fn rewrite_page(&mut self, shared: &RwLock<IndexShared>, layout: RowLayout) -> Result<usize> {
         let (zone, pages) = (self.zones.start, self.open.as_mut().expect("a zone is open"));
         // Every change supersedes something, so with nothing superseded the zone is up to date.
-        let page =
-            if pages.changes.recent.superseded.is_empty() { None } else { pages.next_page()? };
+        let is_current = pages.changes.recent.superseded.is_empty();
+        let page = if is_current { None } else { pages.next_page()? };
         let Some(PatchedPage { hash, old, lists, effort }) = page else {
+            for (column, builder) in self.sketches.iter_mut().filter(|_| !is_current) {
+                let sketch = std::mem::replace(builder, SketchBuilder::new(layout)).finish();
+                write(shared).sketches.insert((zone, *column), Arc::new(sketch));
+            }
             (self.open, self.zones.start) = (None, zone + 1);
             return Ok(PAGE_EFFORT);
         };
@@ -199,6 +212,9 @@ impl PostingFlush {
         let effort = PAGE_EFFORT + effort + new.len();
         // Until the flush ends, queries take from a page only the values that both versions have.
         read(shared).spans.note_rewritten(layout, zone, &lists);
+        for PostingList { term, column, offsets } in &lists {
+            self.sketches.get_mut(column).into_iter().for_each(|it| it.add(term, offsets));
+        }
         if old.as_deref() != Some(&new) {
             self.rewritten.push((key, (!lists.is_empty()).then_some(new)));
         }

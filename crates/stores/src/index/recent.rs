@@ -232,6 +232,20 @@ impl<'a> AsOf<'a> {
         self.len
     }
 
+    pub(super) fn unflushed(self) -> usize {
+        self.len - self.from
+    }
+
+    /// As if the changes through `after` were flushed too.
+    pub(super) fn since(self, after: Position) -> Self {
+        Self { from: self.recent.count_through(after).clamp(self.from, self.len), ..self }
+    }
+
+    /// That of the change before the last `count`; 0 if there is none.
+    pub(super) fn position_before(self, count: usize) -> Position {
+        self.len.checked_sub(count + 1).map_or(Position::ZERO, |it| self.recent.change(it).position)
+    }
+
     /// All the postings held for a term, to be passed to the methods below.
     pub(super) fn postings(self, term: &Term) -> &'a Postings {
         static NONE: Postings = Postings::new();

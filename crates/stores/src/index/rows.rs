@@ -1,6 +1,7 @@
 //! The keys of the index's rows, and the parameters of their layout.
 
 use std::iter::Peekable;
+use std::ops::Range;
 
 use meridian_storage::engine::{Engine, Rows, prefix_end};
 use serde::{Deserialize, Serialize};
@@ -52,6 +53,18 @@ impl RowLayout {
     /// How many entities with consecutive doc ids keep their ordered values on one page.
     pub(super) fn block_size(self) -> ZoneOffset {
         1 << (self.zone_bits - 3).min(8)
+    }
+
+    /// The zone's blocks that have any of the first `entities` doc ids.
+    pub(super) fn blocks(self, zone: Zone, entities: DocId) -> impl Iterator<Item = Range<DocId>> {
+        let ids = self.join(zone, 0)..self.join(zone + 1, 0).min(entities);
+        ids.step_by(self.block_size() as usize).map(move |first| self.block_of(first))
+    }
+
+    pub(super) fn block_of(self, entity: DocId) -> Range<DocId> {
+        let size = DocId::from(self.block_size());
+        let first = entity & !(size - 1);
+        first..first + size
     }
 
     /// The page that a posting belongs on.

@@ -203,8 +203,13 @@ impl<'a> ValueRange<'a> {
         })
     }
 
+    /// It contains no value outside this, and every value that is strictly inside.
     pub(super) fn span(&self) -> Span {
-        let each = self.bounds.iter().map(|bound| Span::beyond(&bound.key.0, bound.is_lower));
+        let each =
+            self.bounds.iter().flat_map(|ValueBound { key: SortKey(key), is_lower, .. }| {
+                let end_of_kind = key[0] + u8::from(*is_lower);
+                [Span::beyond(key, *is_lower), Span::beyond(&[end_of_kind], !is_lower)]
+            });
         each.fold(Span::ALL, Span::intersect)
     }
 }
@@ -221,6 +226,10 @@ impl ValueSink for RangeMatches<'_> {
 
     fn wants(&self, value: &[u8]) -> bool {
         self.range.contains(value)
+    }
+
+    fn matches(&mut self) -> Option<&mut DocSet> {
+        Some(&mut self.found)
     }
 
     fn take(&mut self, entity: DocId, _: &[u8]) -> AnswerResult<()> {

@@ -3,14 +3,16 @@
 //! They are kept in memory only. A block's span is learnt when its page is read or rewritten.
 
 use std::collections::BTreeMap;
+use std::ops::Range;
 use std::sync::Mutex;
 
 use meridian_model::{Key, UnorderedMap};
 
+use super::key_page::KeyReader;
 use super::page::PostingList;
 use super::rows::{ColumnId, DocId, RowLayout, Zone};
-use crate::lock;
 use crate::terms::OrderedTerm;
+use crate::{Result, lock};
 
 /// A sort key's first bytes, and its length. A greater key never has a lesser prefix.
 #[derive(Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord)]
@@ -28,6 +30,13 @@ impl KeyPrefix {
         bytes[..kept].copy_from_slice(&key[..kept]);
         bytes[Self::BYTES] = key.len().min(Self::BYTES + 1) as u8;
         Self(u128::from_be_bytes(halves[0]), u128::from_be_bytes(halves[1]))
+    }
+
+    /// The only key that has this prefix, if it is that short.
+    pub(super) fn whole_key(self) -> Option<Vec<u8>> {
+        let bytes = [self.0, self.1].map(u128::to_be_bytes);
+        let (length, kept) = bytes.as_flattened().split_last()?;
+        kept.get(..usize::from(*length)).map(<[u8]>::to_vec)
     }
 
     pub(super) const fn reversed(self) -> Self {
@@ -119,17 +128,27 @@ impl BlockSpans {
     }
 }
 
-/// The least key in each full block, by its first doc id, so that a sort can skip ties too. A full
-/// block's keys never change.
+/// The least key in each full block, so that a sort can skip ties too. A full block's keys never
+/// change.
 #[derive(Default)]
-pub(super) struct LeastKeys(Mutex<UnorderedMap<DocId, Key>>);
+pub(super) struct LeastKeys(Mutex<Vec<Option<Key>>>);
+
+fn block_number(block: &Range<DocId>) -> usize {
+    (block.start / (block.end - block.start)) as usize
+}
 
 impl LeastKeys {
-    pub(super) fn get(&self, block: DocId) -> Option<Key> {
-        lock(&self.0).get(&block).cloned()
+    /// `None` until the block is learnt.
+    pub(super) fn has_key_before(&self, block: &Range<DocId>, key: &Key) -> Option<bool> {
+        Some(lock(&self.0).get(block_number(block))?.as_ref()? < key)
     }
 
-    pub(super) fn note(&self, block: DocId, key: Key) {
-        lock(&self.0).insert(block, key);
+    /// The block must be full.
+    pub(super) fn learn(&self, block: &Range<DocId>, keys: &mut KeyReader<'_>) -> Result<()> {
+        let all = block.clone().map(|entity| keys.get(entity)).collect::<Result<Vec<_>>>()?;
+        let (known, nth) = (&mut *lock(&self.0), block_number(block));
+        known.resize(known.len().max(nth + 1), None);
+        known[nth] = all.into_iter().min();
+        Ok(())
     }
 }

@@ -6,13 +6,16 @@ use std::ops::Range;
 use meridian_model::query::{Hit, Sort, SortKey, SortRank};
 use meridian_model::{Key, limits};
 
-use super::column_reader::ValueSink;
+use super::column_reader::{EXAMINE_WORK, ValueSink};
 use super::key_page::KeyReader;
 use super::rows::DocId;
 use super::search::HIT_OVERHEAD;
 use super::select::{Selector, ValueRange};
 use super::spans::{KeyPrefix, Span};
-use crate::{AnswerResult, QueryMeter};
+use crate::{AnswerResult, LOOKUP_WORK, QueryMeter};
+
+/// The work of reading all of a block's keys.
+const BLOCK_KEYS_WORK: usize = 3 * LOOKUP_WORK;
 
 type RankedHit = (SortRank<SortKey>, Key);
 
@@ -53,6 +56,9 @@ impl<'a> TopHits<'a> {
     }
 
     pub(super) fn offer(&mut self, entity: DocId, value: Option<&[u8]>) -> AnswerResult<()> {
+        if self.loses_tie(entity, value) {
+            return Ok(self.meter.spend(EXAMINE_WORK)?);
+        }
         let key = self.keys.get_metered(entity, self.meter)?;
         let place = (self.sort.rank(value), &key);
         if !self.selector.search.key_scope.admits(&key)
@@ -71,6 +77,14 @@ impl<'a> TopHits<'a> {
             self.cutoff = Some(unranked(last));
         }
         Ok(self.meter.hold(self.bytes)?)
+    }
+
+    /// Whether it ties with the cutoff, in a block that is known to have no lesser key.
+    fn loses_tie(&self, entity: DocId, value: Option<&[u8]>) -> bool {
+        let (Some(cutoff), index) = (&self.cutoff, self.selector.index) else { return false };
+        cutoff.value.as_ref().map(|it| &it.0[..]) == value
+            && index.least_keys.has_key_before(&index.layout.block_of(entity), &cutoff.key)
+                == Some(false)
     }
 
     pub(super) fn has_more(&self) -> bool {
@@ -119,16 +133,11 @@ impl ValueSink for TopHits<'_> {
         let Selector { index, entities, .. } = self.selector;
         if value.len() > KeyPrefix::BYTES || best != KeyPrefix::of(value) || block.end > *entities {
             return Ok(true);
-        } else if let Some(least) = index.least_keys.get(block.start) {
-            return Ok(least < *key);
+        } else if let Some(has_lesser) = index.least_keys.has_key_before(block, key) {
+            return Ok(has_lesser);
         }
-        let keys = block.clone().map(|entity| self.keys.get_metered(entity, self.meter));
-        let least = keys
-            .collect::<AnswerResult<Vec<_>>>()?
-            .into_iter()
-            .min()
-            .expect("a block is not empty");
-        index.least_keys.note(block.start, least.clone());
-        Ok(least < *key)
+        self.meter.spend(BLOCK_KEYS_WORK)?;
+        index.least_keys.learn(block, &mut self.keys)?;
+        Ok(index.least_keys.has_key_before(block, key) == Some(true))
     }
 }

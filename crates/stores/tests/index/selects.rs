@@ -167,9 +167,9 @@ fn a_flush_that_ends_during_a_select_loses_no_hit() {
     }
 }
 
-#[test]
-fn the_first_sorted_hits_and_a_count_fit_a_light_budget_once_the_blocks_are_known() {
-    let store = IndexCopy::of(ordered_spec(Tuning::default())).store;
+/// Each is held, and has a size of its own.
+fn many_things() -> IndexCopy {
+    let copy = IndexCopy::of(ordered_spec(Tuning::default()));
     let thing = |number: i64| {
         let (size, tied) = (number * 7_919 % 100_003, number % 3);
         let cells =
@@ -177,7 +177,31 @@ fn the_first_sorted_hits_and_a_count_fit_a_light_budget_once_the_blocks_are_know
         let changes = cells.iter().map(|(name, value)| (name, Some(value.as_ref())));
         (Key::from(format!("thing/{number}")), Changes::from_iter(changes))
     };
-    store.import(&BTreeMap::from_iter((0..100_000).map(thing)), &0.into()).unwrap();
+    copy.store.import(&BTreeMap::from_iter((0..100_000).map(thing)), &0.into()).unwrap();
+    copy
+}
+
+#[test]
+fn a_warmed_up_copy_cuts_through_every_block_on_a_light_budget_at_the_first_try() {
+    let (cold, warm) = (many_things().store, many_things().store);
+    warm.save().unwrap();
+    while warm.compact(None).unwrap() {}
+    let filters = vec![("size".into(), Filter::AtLeast(50_000.into()))];
+    let half = Search { filters, ..Search::default() };
+    for search in [
+        Search { count: true, ..half.clone() },
+        Search { sort: Some(Sort::ascending("size")), ..half },
+        Search { sort: Some(Sort::descending("plain")), ..Search::default() },
+    ] {
+        let query = Query::Select { search: search.into(), after: None, limit: 10 };
+        let light = warm.answer_under(&QueryMeter::new(QueryBudget::Light), Position::ZERO, &query);
+        assert_eq!(light.unwrap(), ask(&*cold, Position::ZERO, &query).unwrap());
+    }
+}
+
+#[test]
+fn the_first_sorted_hits_and_a_count_fit_a_light_budget_once_the_blocks_are_known() {
+    let store = many_things().store;
     let held = Search { equals: vec![("status".into(), "held".into())], ..Search::default() };
     let ask_lightly = |search: Search| {
         let query = Query::Select { search: search.into(), after: None, limit: 10 };
