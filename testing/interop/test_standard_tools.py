@@ -39,8 +39,8 @@ def address(cluster: Cluster, node: str | None = None) -> str:
     return cluster.url(node).removeprefix("http://")
 
 
-def connect(cluster: Cluster, node: str | None = None) -> grpc.Channel:
-    return grpc.insecure_channel(address(cluster, node), [("grpc.enable_http_proxy", 0)])
+def connect(cluster: Cluster, node: str | None = None, **options: Any) -> grpc.Channel:
+    return grpc.insecure_channel(address(cluster, node), [("grpc.enable_http_proxy", 0)], **options)
 
 
 def call(channel: grpc.Channel, method: str, **fields: Any) -> Any:
@@ -64,6 +64,15 @@ def test_health_says_when_a_node_is_about_to_stop(tmp_path: Path) -> None:
         assert checked.status == HealthCheckResponse.NOT_SERVING
 
 
+def test_a_request_may_use_gzip_and_is_held_to_its_inflated_size(node: Cluster, own: str) -> None:
+    key = own + "x" * 300
+    node.client().write(update(key).set(status="held"))
+    with connect(node, compression=grpc.Compression.Gzip) as channel:
+        with pytest.raises(grpc.RpcError, match="a message may have"):
+            call(channel, "Scan", prefix="x" * (16 << 20))
+        eventually("the scan finds it", lambda: key in str(call(channel, "Scan", prefix=key)))
+
+
 def test_reflection_describes_every_call(node: Cluster) -> None:
     with connect(node) as channel:
         reflection = ProtoReflectionDescriptorDatabase(channel)
@@ -75,7 +84,7 @@ def test_reflection_describes_every_call(node: Cluster) -> None:
 
 def test_a_channel_that_is_full_of_watches_still_takes_a_write(node: Cluster, own: str) -> None:
     with connect(node) as channel:
-        watches = []
+        watches: list[Any] = []
         while len(watches) < WATCHES:
             batch = [call(channel, "Watch", filter={"entity": own}) for _ in range(500)]
             watches += [watch for watch in batch if next(watch)]

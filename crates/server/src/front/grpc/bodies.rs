@@ -4,12 +4,14 @@
 //! does, which may be days. So messages are framed here instead, with no such buffer.
 
 use std::convert::Infallible;
+use std::io::Read;
 use std::sync::Arc;
 
 use axum::body::{Body, BodyDataStream};
 use axum::http::header::CONTENT_TYPE;
 use axum::response::{IntoResponse, Response};
 use bytes::Bytes;
+use flate2::bufread::GzDecoder;
 use futures_util::{Stream, StreamExt, stream};
 use http_body_util::StreamBody;
 use hyper::body::Frame;
@@ -18,6 +20,7 @@ use meridian_model::Cluster;
 use meridian_model::api::Error;
 use tokio::time::timeout;
 use tonic::Status;
+use tonic::metadata::MetadataValue;
 
 use crate::front::errors::{late_body, why_cut_off};
 use crate::front::http::BODY_TIMEOUT;
@@ -30,6 +33,8 @@ pub(super) const HEADER_BYTES: usize = 5;
 pub(super) const FREE_BYTES: usize = 8 << 10;
 /// The size that a response's buffer starts at.
 const BUFFER_BYTES: usize = 512;
+/// A compressed message is inflated this much at a time.
+const INFLATE_BYTES: usize = 64 << 10;
 
 /// Reads the messages in a request's body. Each is charged for as it arrives, and must keep
 /// arriving.
@@ -78,15 +83,13 @@ impl RequestMessages {
     }
 
     async fn message(&mut self) -> Result<Received, Status> {
-        let length = match self.read(HEADER_BYTES).await?.0[..] {
-            [0, a, b, c, d] => u32::from_be_bytes([a, b, c, d]) as usize,
-            _ => return Err(Status::internal("messages cannot be compressed")),
+        let (is_compressed, length) = match self.read(HEADER_BYTES).await?.0[..] {
+            [flag @ (0 | 1), a, b, c, d] => (flag == 1, u32::from_be_bytes([a, b, c, d]) as usize),
+            _ => return Err(Status::internal("a message has an unknown flag")),
         };
-        if length > MESSAGE_BYTES {
-            let why = format!("a message may have {MESSAGE_BYTES} bytes");
-            return Err(status_from_error(Error::invalid(why)));
-        }
-        self.read(length).await
+        check_length(length)?;
+        let received = self.read(length).await?;
+        if is_compressed { Box::pin(inflate(&self.front, &received.0)).await } else { Ok(received) }
     }
 
     async fn read(&mut self, length: usize) -> Result<Received, Status> {
@@ -123,6 +126,36 @@ impl RequestMessages {
         }
         Ok(true)
     }
+}
+
+fn check_length(length: usize) -> Result<(), Status> {
+    if length > MESSAGE_BYTES {
+        let why = format!("a message may have {MESSAGE_BYTES} bytes");
+        return Err(status_from_error(Error::invalid(why)));
+    }
+    Ok(())
+}
+
+/// A small message may grow a thousandfold, so each step is charged first, and lets others run.
+async fn inflate(front: &FrontEnd, gzip: &[u8]) -> Result<Received, Status> {
+    let (mut decoder, mut bytes) = (GzDecoder::new(gzip), Vec::new());
+    loop {
+        let charge = front.charge(bytes.len() + INFLATE_BYTES).map_err(status_from_error)?;
+        let step = decoder.by_ref().take(INFLATE_BYTES as u64).read_to_end(&mut bytes);
+        let step =
+            step.map_err(|_| status_from_error(Error::invalid("a message's gzip is bad")))?;
+        check_length(bytes.len())?;
+        if step < INFLATE_BYTES {
+            return Ok((bytes, Some(charge)));
+        }
+        tokio::task::yield_now().await;
+    }
+}
+
+pub(super) fn unknown_encoding() -> Status {
+    let mut status = Status::unimplemented("messages may be compressed only with gzip");
+    status.metadata_mut().insert("grpc-accept-encoding", MetadataValue::from_static("gzip"));
+    status
 }
 
 /// Frames the message that `write` appends. The `charges` are held until it has been sent.

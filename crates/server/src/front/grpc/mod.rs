@@ -52,10 +52,11 @@ async fn serve(
     request: Request,
 ) -> Response {
     let front = front.for_caller(request.extensions());
-    let is_compressed = request.headers().get("grpc-encoding").is_some_and(|it| it != "identity");
+    let encoding = request.headers().get("grpc-encoding");
+    let is_readable = encoding.is_none_or(|it| it == "identity" || it == "gzip");
     let (time, body) = (deadline::time_to_answer(request.headers()), request.into_body());
     let response = match (method.as_str(), UnaryMethod::named(&method)) {
-        _ if is_compressed => Err(Status::unimplemented("messages cannot be compressed")),
+        _ if !is_readable => Err(bodies::unknown_encoding()),
         (_, Some(method)) => unary(front, method, body, time).await,
         ("Watch", _) => watch(front, &connection, body, time).await,
         ("Session", _) => session(front, connection, body),
