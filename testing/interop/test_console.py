@@ -97,6 +97,23 @@ def test_a_node_is_killed_and_an_archive_held_back(busy, page):
     heal(page)
 
 
+def test_slow_disks_are_named_by_their_region(busy, page):
+    visit(page, busy.url("west-3"))
+    busy.run("fault", "slow_disk", "east", "--ms", "400")
+    expect(page.locator("#findings")).to_contain_text("east's disks are slow")
+    heal(page)
+
+
+def test_histories_are_said_to_fail_once_every_archive_is_held(busy, page):
+    visit(page, busy.url("east-3"))
+    for region in "east", "central", "west":
+        expect(page.locator("#findings")).not_to_contain_text("are failing")
+        pull(page, region, "Hold archive")
+        expect(stage(page, region, "archive")).to_contain_text("held back")
+    expect(page.locator("#findings")).to_contain_text("histories that need archive/0 are failing")
+    heal(page)
+
+
 def test_a_page_that_loses_its_node_offers_others_and_comes_back(busy, page):
     visit(page, busy.url("central-2"))
     with busy.fault("kill", "central-2"):

@@ -35,10 +35,12 @@ pub(crate) enum Cause {
     OtherRoles,
     FullDisk,
     OverBudget,
+    AllHeld,
     Leaderless,
     UndecidedTransactions,
     UndecidedWrites,
     Stuck,
+    SlowDisks,
     Unconfirmed,
     Relayed,
     Backlog,
@@ -325,6 +327,16 @@ impl Cause {
                 "Bring back the region or the store that it is being kept for.",
                 "a-disk-is-full",
             ),
+            Self::AllHeld => remedy(
+                "Every copy of a shard is being held back",
+                "Calls that need its newer positions fail in every region. Run `meridian heal`.",
+                "a-store-is-behind",
+            ),
+            Self::SlowDisks => remedy(
+                "{region}'s disks are slow, or the links between its hubs",
+                "Its transactions wait for them. `meridian_log_sync_seconds` shows which disks.",
+                "a-node-is-slow-or-stuck",
+            ),
             Self::Leaderless => remedy(
                 "No leader is known on {who}",
                 "An election takes a moment. If this lasts, start the group's other replicas.",
@@ -436,6 +448,8 @@ mod tests {
             Diverged,
             Unconfirmed,
             Uncompared,
+            AllHeld,
+            SlowDisks,
         ]) {
             assert!(anchors.iter().any(|it| it == cause.remedy().anchor), "{cause:?}");
         }

@@ -3,24 +3,33 @@
 use std::collections::BTreeMap;
 
 use meridian_model::cluster::RoleName;
-use meridian_model::{Peer, StoreKind};
+use meridian_model::{Peer, Shard, StoreKind};
 use meridian_protocol::Trouble;
 
 use crate::ClusterStatus;
 use crate::diagnosis::{Cause, Symptom};
 
 impl ClusterStatus {
+    /// Each with its copies.
+    pub(crate) fn shards_whose_copies_all_have(
+        &self,
+        trouble: Trouble,
+    ) -> BTreeMap<(StoreKind, Shard), Vec<Peer>> {
+        let troubled = self.roles().filter(|(_, status)| status.trouble() == Some(trouble));
+        let mut shards = BTreeMap::<_, Vec<Peer>>::new();
+        for (copy, _) in troubled.filter(|(copy, _)| !self.cluster.is_in_reserve(*copy)) {
+            if let Peer::Store { kind, shard, .. } = copy {
+                shards.entry((kind, shard)).or_default().push(copy);
+            }
+        }
+        shards.retain(|_, copies| copies.len() > self.cluster.siblings(copies[0]).len());
+        shards
+    }
+
     /// A copy that does not answer may be whole, so a shard is lost only if all of them wait for a donor.
     /// One that can be replayed is lost only with its archive.
     pub(crate) fn lost_shards(&self) -> Vec<Symptom> {
-        let waits = self.roles().filter(|(_, status)| status.trouble() == Some(Trouble::NoDonor));
-        let mut waiting = BTreeMap::<_, Vec<Peer>>::new();
-        for (copy, _) in waits.filter(|(copy, _)| !self.cluster.is_in_reserve(*copy)) {
-            if let Peer::Store { kind, shard, .. } = copy {
-                waiting.entry((kind, shard)).or_default().push(copy);
-            }
-        }
-        waiting.retain(|_, copies| copies.len() > self.cluster.siblings(copies[0]).len());
+        let waiting = self.shards_whose_copies_all_have(Trouble::NoDonor);
         let is_lost = |copies: &&Vec<Peer>| {
             let mut archives = waiting.iter().filter(|((kind, _), _)| *kind == StoreKind::Archive);
             !matches!(copies[0], Peer::Store { kind, .. } if kind.is_replayable())

@@ -10,6 +10,7 @@ mod overview;
 mod page;
 mod poller;
 mod rates;
+mod warnings;
 
 use std::sync::Arc;
 

@@ -90,6 +90,8 @@ impl<'a> Overview<'a> {
         let cluster = &status.cluster;
         let mut symptoms = status.symptoms();
         symptoms.retain(|it| it.node.is_none_or(|node| rates.times_polled(node) > 0));
+        symptoms.extend(super::warnings::slow_disks(&status.cluster, rates));
+        symptoms.extend(super::warnings::held_shards(status));
         let inputs = OverviewInputs { status, rates, symptoms: &symptoms };
         Self {
             served_by: &cluster.nodes()[console_node.node].name,

@@ -6,6 +6,7 @@ use std::collections::{BTreeMap, VecDeque};
 use std::time::{Duration, Instant};
 
 use meridian_model::Position;
+use meridian_protocol::hop::Hop;
 use meridian_server::{ConsoleCounters, SparseHistogram};
 use serde::Serialize;
 
@@ -33,6 +34,12 @@ pub(crate) struct RecentActivity {
     calls: BTreeMap<String, f64>,
     refusals_per_s: f64,
     hops: BTreeMap<String, LatencySummary>,
+}
+
+impl RecentActivity {
+    pub(crate) fn median_ms(&self, hop: Hop) -> Option<f64> {
+        self.hops.get(&hop.name()).map(|it| it.p50_ms)
+    }
 }
 
 #[derive(Serialize)]
