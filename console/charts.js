@@ -59,7 +59,7 @@ export function record(overview) {
 
 export function followPointer(event) {
   const plot = event.type === 'pointermove' && event.target.closest('[data-chart]');
-  const box = plot && plot.getBoundingClientRect();
+  const box = plot?.getBoundingClientRect();
   pointer = plot && { chart: Number(plot.dataset.chart), across: (event.clientX - box.left) / box.width };
   if (latest) draw();
 }

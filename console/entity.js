@@ -98,7 +98,7 @@ async function archive({ entity, at, state }) {
   const replayed = new Map();
   for (const { set, remove } of items) {
     if (remove) replayed.clear();
-    Object.entries(set ?? {}).forEach(([name, value]) => replayed.set(name, value));
+    for (const [name, value] of Object.entries(set ?? {})) replayed.set(name, value);
   }
   const names = new Set([...replayed.keys(), ...Object.keys(state)]);
   const agrees = [...names].every((name) => holds(state, name, replayed.get(name) ?? null));

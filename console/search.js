@@ -1,3 +1,4 @@
+// @ts-check
 // Finds entities by their indexed attributes and their words. Each hit opens in the inspector.
 
 import { call } from './api.js';

@@ -1,11 +1,12 @@
 """Ways to change a copy of a record's rows. Each gives the changed rows, or none if it finds no place."""
 
 import copy
+from collections.abc import Callable, Iterable
 
-from replay import id_of
+from replay import Replay, id_of
 
 
-def altered(rows, wanted, alter):
+def altered(rows: Iterable[dict], wanted: Callable, alter: Callable) -> list[dict]:
     """A changed copy of the first row that is wanted."""
     for row in rows:
         if wanted(row):
@@ -15,11 +16,11 @@ def altered(rows, wanted, alter):
     return []
 
 
-def answer(r, kind, wanted, alter):
+def answer(r: Replay, kind: str, wanted: Callable, alter: Callable) -> list[dict]:
     return altered(r.answered(kind), wanted, lambda row: alter(row["got"]))
 
 
-def request(r, wanted, alter):
+def request(r: Replay, wanted: Callable, alter: Callable) -> list[dict]:
     """Changes what a committed transaction asked for, as if the certifier had overlooked it."""
     once = (row for row in r.answered("transact") if len(r.sends[id_of(row["sent"])]) == 1)
     return altered(
@@ -29,7 +30,7 @@ def request(r, wanted, alter):
     )
 
 
-def in_every_watch(r, wanted, replace):
+def in_every_watch(r: Replay, wanted: Callable, replace: Callable) -> list[dict]:
     """Changes one entry for every subscriber alike, so that no two of them disagree."""
     victim = next((r.log[position] for position in r.positions if wanted(r.log[position])), None)
     rows = []

@@ -59,7 +59,8 @@ def exported_values(file: Path, record: Record) -> dict:
     """As DuckDB reads them. A column `NAME:TYPE` has the exact value, where `NAME` has a cast."""
     import duckdb
 
-    table, entities = duckdb.read_parquet(str(file)), {}
+    table = duckdb.read_parquet(str(file))
+    entities: dict[str, list] = {}
     for row in table.fetchall():
         cells = sorted(it for it in zip(table.columns, row) if it[1] is not None)
         values = {column.partition(":")[0]: value for column, value in cells}

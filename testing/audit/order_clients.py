@@ -1,5 +1,6 @@
 """Clients that lean on order: inside a transaction, inside a call, over gaps in the log, and in time."""
 
+from collections.abc import Callable
 from datetime import UTC, datetime, timedelta
 
 from clients import COMMON_ACTIONS, PREFIX, WORDS, Client
@@ -22,7 +23,7 @@ class OrderClient(Client):
         """Several changes to one attribute, and perhaps a condition on what the first few leave."""
         entity, other = self.random.sample(TALLIES, 2)
         field = {"entity": entity, "attribute": "n"}
-        changes = [{"add": {"n": self.random.randint(-3, 3)}} for _ in range(4)]
+        changes: list[dict] = [{"add": {"n": self.random.randint(-3, 3)}} for _ in range(4)]
         changes += [{"set": {"n": self.random.choice([0, 0.5, None])}}, {"remove": True}]
         changes += [{"copy": {"n": {**field, "entity": other}}}]
         chosen = self.random.sample(changes, self.random.randint(2, 5))
@@ -75,11 +76,14 @@ class OrderClient(Client):
         self.page_through("search", {"text": text, "limit": 100})
 
 
-WRITING = {OrderClient.change_in_turn: 30, OrderClient.write_in_order: 20}
-READING = {
+WRITING: dict[Callable, int] = {OrderClient.change_in_turn: 30, OrderClient.write_in_order: 20}
+READING: dict[Callable, int] = {
     OrderClient.look_up_a_change: 20,
     OrderClient.read_about_now: 20,
     OrderClient.guess_a_position: 20,
     OrderClient.search_another_spelling: 5,
 }
-ORDER_MIXES = [(1, {**WRITING, **COMMON_ACTIONS}), (1, {**READING, **COMMON_ACTIONS})]
+ORDER_MIXES: list[tuple[int, dict]] = [
+    (1, {**WRITING, **COMMON_ACTIONS}),
+    (1, {**READING, **COMMON_ACTIONS}),
+]

@@ -31,7 +31,7 @@ def hits_are_sorted(r: Replay) -> Breaches:
             states, name = hits(r, row), sort["attribute"]
             values = {key: it[name]["value"] for key, it in states.items() if name in it}
             ranks = {key: (RANKS[type(value)], value) for key, value in values.items()}
-            expected = sorted(ranks, key=ranks.get, reverse=sort["descending"])
+            expected = sorted(ranks, key=ranks.__getitem__, reverse=sort["descending"])
             expected += [key for key in states if key not in ranks]
             found, _ = with_earlier_pages(r, row, "entities")
             if found != expected[: len(found)]:

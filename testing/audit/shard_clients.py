@@ -2,6 +2,7 @@
 
 import time
 from collections.abc import Callable
+from typing import Any
 
 from clients import CARRIERS, PREFIX, Client
 
@@ -14,7 +15,7 @@ REMARKS = ["auditfragile", "auditheavy"]
 # No demo has these until they are added.
 NEW_INDEXES = {"lane": "exact", "remark": "text", "due": "ordered"}
 # Neighbours that a double cannot tell apart, equal numbers of two types, and a long common prefix.
-BOUNDS = [-(2**63), -1.5, 0, -0.0, 1, 1.0, 2**53, 2.0**53, 2**53 + 1, 2**63 - 1, 1e300]
+BOUNDS: list[Any] = [-(2**63), -1.5, 0, -0.0, 1, 1.0, 2**53, 2.0**53, 2**53 + 1, 2**63 - 1, 1e300]
 BOUNDS += ["", "10", "9", "z", "é", "2027-01-05T14:30:00Z", "2027-01-05T14:30:01Z"]
 MOST_PAGES = 60
 
@@ -25,7 +26,11 @@ class ShardClient(Client):
 
     def change_a_parcel(self) -> None:
         choice = self.random.choice
-        values = {"lane": LANES, "remark": REMARKS, "due": [*BOUNDS, False, True]}
+        values: dict[str, list[Any]] = {
+            "lane": LANES,
+            "remark": REMARKS,
+            "due": [*BOUNDS, False, True],
+        }
         names = self.random.sample(list(values), self.random.randint(1, 3))
         chosen = {name: choice([*values[name], None]) for name in names}
         write = {"entity": choice(PARCELS), "set": chosen | {"carrier": CARRIER}}

@@ -8,7 +8,7 @@ from collections.abc import Callable
 from contextlib import suppress
 from dataclasses import dataclass
 from http.server import BaseHTTPRequestHandler
-from typing import BinaryIO
+from io import BufferedIOBase
 
 from servers import Proxy
 from stubs import messages
@@ -52,12 +52,12 @@ class FaultyGateway(Proxy):
         self.RequestHandlerClass, self.messages = _Handler, messages()
 
 
-def read_frame(stream: BinaryIO) -> bytes:
+def read_frame(stream: BufferedIOBase) -> bytes:
     header = stream.read(FRAME.size)
     return header + stream.read(FRAME.unpack(header)[0])
 
 
-def read_through(stream: BinaryIO, end: bytes) -> bytes:
+def read_through(stream: BufferedIOBase, end: bytes) -> bytes:
     text = b""
     while end not in text and (piece := stream.read1()):
         text += piece
@@ -65,7 +65,9 @@ def read_through(stream: BinaryIO, end: bytes) -> bytes:
 
 
 class _Handler(BaseHTTPRequestHandler):
-    def ask(self, body: bytes, connection: str) -> BinaryIO:
+    server: "FaultyGateway"
+
+    def ask(self, body: bytes, connection: str) -> BufferedIOBase:
         """Sends this request to the gateway."""
         headers = {it.lower(): value for it, value in self.headers.items()}
         lines = (f"{it}: {value}" for it, value in (headers | {"connection": connection}).items())

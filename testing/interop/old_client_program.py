@@ -8,7 +8,7 @@ from itertools import islice
 from typing import Any
 
 import meridian
-from meridian import AsyncClient, Client, Entry, SnapshotPage, update, update_from, when
+from meridian import AsyncClient, Client, Declined, Entry, SnapshotPage, update, update_from, when
 
 assert meridian.__file__.startswith(os.environ["PYTHONPATH"])
 own, east_urls, west_urls = sys.argv[1], sys.argv[2].split(","), sys.argv[3].split(",")
@@ -16,7 +16,13 @@ east = Client(east_urls, other_regions=[west_urls], timeout=60)
 west = Client(west_urls, timeout=60)
 box, slot, counter = f"{own}box", f"{own}slot", f"{own}counter"
 
-values = {"text": "Köln", "whole": 2.0, "number": -1, "flag": True, "raw": b"\0\xff"}
+values: dict[str, Any] = {
+    "text": "Köln",
+    "whole": 2.0,
+    "number": -1,
+    "flag": True,
+    "raw": b"\0\xff",
+}
 prepared = east.prepare_write(update(box).set(**values))
 first = east.settle(prepared)
 east.write_regional(update(box).set(status=own))
@@ -40,7 +46,8 @@ assert changes == [values, {"status": own}]
 is_free = [when(slot, "holder").is_absent()]
 claim = [update(slot).set(holder=box), update(box).set(slot=slot).add(moves=1)]
 assert east.write_if(is_free, claim)
-assert west.write_if(is_free, claim).found == {(slot, "holder"): box}
+declined = west.write_if(is_free, claim)
+assert isinstance(declined, Declined) and declined.found == {(slot, "holder"): box}
 assert west.write_if([], [update_from(box, "slot").unset("holder")])
 assert west.get(slot) == {}
 

@@ -84,7 +84,7 @@ class Site(ExitStack):
             process.child.wait()
 
     def run(self, *words: str) -> subprocess.CompletedProcess[str]:
-        command = [self.binary, "--cluster", self.file, *words]
+        command: list[str | Path] = [self.binary, "--cluster", self.file, *words]
         return subprocess.run(command, capture_output=True, text=True, timeout=2 * PATIENCE)
 
     def until(self, *words: str, prints: str = "") -> str:

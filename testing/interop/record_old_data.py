@@ -43,7 +43,7 @@ VALUES = [
     *["", "plain", "Köln → 東京 🚢", "a\0b\1c", "long " * 400, True, False],
     *[0, -1, 2**63 - 1, -(2**63), 2.0, -0.0, 0.1, 1e300, {"base64": "AP8Q"}],
 ]
-SEARCHES = [
+SEARCHES: list[dict[str, Any]] = [
     *({"where": {"status": it}} for it in ["held", "late", "zurück"]),
     *({"where": {"weight": it}} for it in [3, 2.0, 2.5]),
     *({"text": it} for it in ["fragile", "Köln", "контейнер", "frozen fish"]),
@@ -180,7 +180,8 @@ class Recorder:
         removals += [{"entity": f"parcel/{number}", "remove": True, "set": {"status": "late"}}]
         removals += [{"entity": f"shipment/{60 + number}", "remove": True}]
         self.transact("committed", next(regions), writes=removals)
-        for read in [{"entity": gone}, {"entity": box, "attributes": ["note"]}]:
+        reads: list[dict[str, Any]] = [{"entity": gone}, {"entity": box, "attributes": ["note"]}]
+        for read in reads:
             stale = {"reads": [read | {"position": before}], "writes": repeated[:1]}
             self.transact("rejected", next(regions), **stale)
             # Later only a tombstone can reject it.
@@ -191,7 +192,10 @@ class Recorder:
     def outage(self, link: Link) -> None:
         """Leaves a backlog that has been merged, and a transaction that came too late."""
         read = {"entity": "box/0", "position": self.site.head(WEST)}
-        body = {"reads": [read], "writes": [{"entity": "box/0", "set": {"lost": True}}]}
+        body: dict[str, Any] = {
+            "reads": [read],
+            "writes": [{"entity": "box/0", "set": {"lost": True}}],
+        }
         body |= {"id": self.new_id("dispatch")}
         link.is_cut = True
         call = {"verb": "transact", "region": WEST, "body": body}
@@ -208,7 +212,7 @@ class Recorder:
     def fill(self, link: Link | None = None) -> None:
         self.site.until_healthy()
         self.survey["imported"] = self.site.ask("import", recipe=recipe(120))["position"]
-        settled = self.parcel() | {"id": {"client": "tidy", "sequence": 1}}
+        settled: dict[str, Any] = self.parcel() | {"id": {"client": "tidy", "sequence": 1}}
         self.site.ask("write", **settled)
         tidy = {"client": "tidy", "sequence": 2, "settled_below": 2}
         self.call("write", 0, entity=settled["entity"], set={"note": 1}, id=tidy)
@@ -251,7 +255,8 @@ class Recorder:
 
     def send_late(self, region: int, ack: str | None, number: int) -> None:
         """A plain write, or with no `ack` a transaction that adds twice to one attribute."""
-        entity, body = f"late/{number % 20}", {"id": self.new_id(f"late-{region}")}
+        entity = f"late/{number % 20}"
+        body: dict[str, Any] = {"id": self.new_id(f"late-{region}")}
         if ack:
             body |= {"entity": entity, "set": {"from": region, "n": number}, "ack": ack}
         else:

@@ -16,7 +16,14 @@ PROTO = ROOT / "proto"
 
 def protoc(*options: str) -> None:
     files = sorted(PROTO.rglob("*.proto"))
-    command = [sys.executable, "-m", "grpc_tools.protoc", f"-I{PROTO}", *options, *files]
+    command: list[str | Path] = [
+        sys.executable,
+        "-m",
+        "grpc_tools.protoc",
+        f"-I{PROTO}",
+        *options,
+        *files,
+    ]
     subprocess.run(command, check=True)
 
 

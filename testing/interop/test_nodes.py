@@ -1,5 +1,6 @@
 """The Python client, while the cluster's machines change."""
 
+from collections.abc import Iterator
 from contextlib import ExitStack, contextmanager, suppress
 from pathlib import Path
 
@@ -9,7 +10,7 @@ from harness import BINARY, Cluster, Port, Process, eventually, repeating
 
 
 @contextmanager
-def free_machine():
+def free_machine() -> Iterator[str]:
     """A node needs two ports in a row."""
     with ExitStack() as held:
         while True:
@@ -20,7 +21,7 @@ def free_machine():
         yield f"127.0.0.1:{first.number}"
 
 
-def test_a_client_outlives_the_only_gateway_that_it_was_given(tmp_path):
+def test_a_client_outlives_the_only_gateway_that_it_was_given(tmp_path: Path) -> None:
     with (
         Cluster.demo(tmp_path) as demo,
         free_machine() as machine,

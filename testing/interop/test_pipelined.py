@@ -51,7 +51,7 @@ def run_after(
     rival = demo.client("west")
     seen: list[Any] = []
     denial = json.dumps({"error": {"code": "forbidden", "message": ""}}).encode()
-    losses = [None, (403, [], denial)] if is_lost else []
+    losses: list[Any] = [None, (403, [], denial)] if is_lost else []
     with Proxy(demo.url("east-1"), meddle) as proxy:
         client = Client(proxy.address, timeout=30)
         client.write(update(key).set(n=1))

@@ -8,6 +8,7 @@ import sys
 import threading
 from collections.abc import Callable, Iterator
 from contextlib import ExitStack
+from functools import partial
 from multiprocessing.pool import ThreadPool
 from pathlib import Path
 from typing import Any
@@ -38,6 +39,7 @@ class Driver:
     def do(self, what: str, timeout: float = PATIENCE, **fields: Any) -> Any:
         order = json.dumps({"do": what, "timeout": timeout, **fields})
         print(order, file=self.process.stdin, flush=True)
+        assert self.process.stdout
         answer = json.loads(self.process.stdout.readline())
         if "error" in answer:
             raise Failed(answer["error"])
@@ -61,7 +63,7 @@ class Scene:
         self.bystander = stack.enter_context(demo.client("east"))
 
     def client(self, *regions: str) -> Driver:
-        pipes = {"stdin": subprocess.PIPE, "stdout": subprocess.PIPE, "text": True}
+        pipes: dict[str, Any] = {"stdin": subprocess.PIPE, "stdout": subprocess.PIPE, "text": True}
         command = [*self.command, *(regions or [self.direct("east-1")])]
         process = self.stack.enter_context(subprocess.Popen(command, **pipes))
         self.stack.callback(process.kill)
@@ -162,14 +164,15 @@ def failure(call: Callable[[], Any], script: Script | None = None) -> str:
 
 def test_every_kind_of_value_comes_back_as_it_went(scene: Scene, own: str) -> None:
     values = [1, 1.0, -0.0, 1e300, 2**63 - 1, -(2**63), True, "", "Å\u2028<\0>", {"base64": "AP8="}]
-    client, named = scene.client(), {f"a{at}": it for at, it in enumerate(values)}
+    client = scene.client()
+    named: dict[str, Any] = {f"a{at}": it for at, it in enumerate(values)}
     client.write(own, **named)
     assert repr([client.get(own, name) for name in named]) == repr(values)
 
 
 @pytest.mark.parametrize("fault", [lose_call, lose_answer, cut_answer, doubt, repeat, refuse])
 def test_a_resent_call_takes_effect_once(scene: Scene, own: str, fault: Meddle) -> None:
-    scripts = {kind: Script(fault) for kind in ("write", "writes", "transact")}
+    scripts: dict[str, Any] = {kind: Script(fault) for kind in ("write", "writes", "transact")}
     client = scene.client(scene.faulty(**scripts))
     first = client.write(own, n=1)
     sets = [{"n": 2}, {"holder": "only a transaction may"}, {"n": 3}]
@@ -242,9 +245,12 @@ def test_the_stream_settles_an_id_that_was_forgotten(scene: Scene, own: str, fau
 
 
 def test_calls_leave_gateways_that_are_down_or_silent(scene: Scene, own: str) -> None:
+    def stay_silent(_: Call) -> None:
+        ended.wait()
+
     ended, down = threading.Event(), scene.stack.enter_context(Port())
     scene.stack.callback(ended.set)
-    silent = scene.faulty(other=lambda _: ended.wait() and None)
+    silent = scene.faulty(other=stay_silent)
     client = scene.client(f"127.0.0.1:{down.number},{silent}", scene.direct("west-1"))
     assert {client.write(own, n=1): client.get(own)} == scene.history(own)
 
@@ -274,7 +280,7 @@ def test_a_transaction_reads_what_its_own_writes_will_leave(scene: Scene, own: s
     client, (a, b, c) = scene.client(), (own + it for it in "abc")
     client.write(a, n=1, next=b)
     client.write(c, n=7, old=True)
-    writes = [
+    writes: list[list[Any]] = [
         ["set_from", a, "next", "first", 1],
         ["add", a, "n", 2],
         ["add", a, "n", 0.5],
@@ -297,7 +303,7 @@ def test_a_transaction_that_fails_writes_nothing(scene: Scene, own: str) -> None
     assert failure(lambda: client.transact(add, ["expect", own, "n", 1])) == "aborted"
     for name in "name", "most":
         steps = add, ["add", own, name, 1], ["get", own, name]
-        assert failure(lambda steps=steps: client.transact(*steps)) == "declined"
+        assert failure(partial(client.transact, *steps)) == "declined"
     assert scene.history(own) == {written: 1}
     client.transact(["require_at_most", own, "n", 1], add)
 
@@ -324,7 +330,8 @@ def test_rivals_count_exactly_through_faults(scene: Scene, own: str, pipelined: 
             except Failed as error:
                 assert str(error) == "contended"
 
-    seen, pending = [], []
+    seen: list[Any] = []
+    pending: list[bool] = []
     faults = [forward] * 12 + [lose_call, lose_answer, doubt, refuse]
     gateway = scene.faulty(read=read, transact=lambda call: random.choice(faults)(call))
     with ThreadPool(6) as pool:

@@ -42,6 +42,7 @@ def write_rows(path: Path, rows: int, attributes: int) -> None:
 def timed(label: str, command: list[str], folder: str) -> None:
     began = time.monotonic()
     child = subprocess.Popen([*command, "--json"], cwd=folder, stdout=subprocess.PIPE)
+    assert child.stdout
     result, (_, status, usage) = json.load(child.stdout), os.wait4(child.pid, 0)
     seconds, cpu = time.monotonic() - began, usage.ru_utime + usage.ru_stime
     assert status == 0, result
@@ -62,7 +63,7 @@ def run(binary: str, case: str) -> None:
         command = [binary, cluster, "--json", "--idle" if cluster == "demo" else listen]
         with subprocess.Popen(command, cwd=folder, stdout=subprocess.PIPE) as server:
             try:
-                assert b'"ready"' in server.stdout.readline()
+                assert server.stdout and b'"ready"' in server.stdout.readline()
                 load = [binary, "import", "--progress-dir=."]
                 timed("import", [*load, file.name, "--key=id", "--prefix=a/"], folder)
                 timed("export", [binary, "export", "--to=.", "--prefix=a/"], folder)

@@ -3,30 +3,38 @@
 //! The Python packages go in a virtual environment under the target folder. Everything is installed
 //! while the tests are being built. Whatever is missing is a failure.
 
-use std::path::Path;
+use std::path::{Path, PathBuf};
 use std::process::Command;
+use std::sync::LazyLock;
 
 use crate::shell::{installs, succeeds, target};
 use crate::tests;
 
-const PREPARATIONS: &[&str] = &[
-    "-m pip install --quiet --disable-pip-version-check -r testing/interop/requirements.txt ./clients/python",
-    "-m ruff format --no-cache --check clients/python testing/interop testing/audit tools",
-    "-m ruff check --no-cache clients/python testing/interop testing/audit tools",
-    "-m mypy --strict --cache-dir=/dev/null clients/python/src tools/stages.py tools/upgrade.py",
-    "testing/interop/tools.py",
-];
+const INSTALL: &str = "-m pip install --quiet --disable-pip-version-check -r testing/interop/requirements.txt ./clients/python";
 const TESTS: &str = "-m pytest testing/interop -n auto --maxprocesses=4 --dist=loadfile";
 
+/// The lints and the tests run side by side, and share it.
+static HAS_ENVIRONMENT: LazyLock<bool> =
+    LazyLock::new(|| (venv().join("bin/pip").exists() || create(&venv())) && python(INSTALL));
+
 pub(crate) fn passes() -> bool {
-    let venv = target().join("interop");
-    let python =
-        |line: &str| succeeds(Command::new(venv.join("bin/python")).args(line.split_whitespace()));
-    tests::has_postgres()
-        && (venv.join("bin/pip").exists() || create(&venv))
-        && PREPARATIONS.iter().all(|line| python(line))
+    *HAS_ENVIRONMENT
+        && tests::has_postgres()
+        && python("testing/interop/tools.py")
         && tests::are_built()
         && python(TESTS)
+}
+
+pub(crate) fn passes_lints() -> bool {
+    *HAS_ENVIRONMENT && python("testing/interop/lint.py")
+}
+
+fn venv() -> PathBuf {
+    target().join("interop")
+}
+
+fn python(line: &str) -> bool {
+    succeeds(Command::new(venv().join("bin/python")).args(line.split_whitespace()))
 }
 
 fn create(venv: &Path) -> bool {

@@ -24,7 +24,7 @@ type Check = (&'static str, fn() -> bool);
 const STAGES: &[&[Check]] = &[
     &[("format", is_formatted)],
     &[
-        ("lint", passes_lints),
+        ("lint", || interop::passes_lints() && passes_lints()),
         ("tests", tests::pure),
         ("simulator", passes_sweeps),
         ("interop", interop::passes),

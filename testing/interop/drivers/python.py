@@ -14,7 +14,7 @@ class Aborted(Exception):
     pass
 
 
-CODES = {
+CODES: dict[type[Exception], str] = {
     Aborted: "aborted",
     meridian.Contended: "contended",
     meridian.DeclinedError: "declined",
@@ -49,8 +49,8 @@ def run_steps(client: Client, attempt: Attempt, steps: list[list[Any]]) -> list[
                 attempt.write(update(key).set({name: decode(value)}))
             case "add", key, name, amount:
                 attempt.write(update(key).add({name: amount}))
-            case "copy", key, name, *source:
-                attempt.write(update(key).copy(name, source=source))
+            case "copy", key, name, entity, attribute:
+                attempt.write(update(key).copy(name, source=(entity, attribute)))
             case "set_from", key, pointer, name, value:
                 attempt.write(update_from(key, pointer).set({name: decode(value)}))
             case "remove", key:
