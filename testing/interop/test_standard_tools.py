@@ -69,8 +69,10 @@ def test_a_request_may_use_gzip_and_is_held_to_its_inflated_size(node: Cluster, 
     node.client().write(update(key).set(status="held"))
     with connect(node, compression=grpc.Compression.Gzip) as channel:
         with pytest.raises(grpc.RpcError, match="a message may have"):
-            call(channel, "Scan", prefix="x" * (16 << 20))
-        eventually("the scan finds it", lambda: key in str(call(channel, "Scan", prefix=key)))
+            call(channel, "Scan", filter={"prefix": "x" * (16 << 20)})
+        eventually(
+            "the scan finds it", lambda: key in str(call(channel, "Scan", filter={"prefix": key}))
+        )
 
 
 def test_reflection_describes_every_call(node: Cluster) -> None:
