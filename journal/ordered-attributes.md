@@ -39,3 +39,26 @@ Counting a range that holds half of the values, or sorting from its middle, stil
 ## Hits that lack the sort's attribute
 
 They come last in both directions, as in DuckDB. Leaving them out would have been cheaper, but then adding a sort would change a count.
+
+## Sketches
+
+Among 10 million shipments under load, the p99 was a copy's first two sorts, and a range that cut through every block took over a second. Three changes replaced the prices above:
+
+- Each flushed value has a two-byte code in memory, its rank in a sample of its zone: about three bytes an entity in all. Only pages whose codes are in doubt are read.
+  One byte was rejected on an estimate: it leaves about 5,000 pages in doubt at each end of a range.
+- A background pass learns the codes, spans and least keys after a start, and a flush renews the codes.
+- The list of recently changed entities is kept between searches. Only this touches the count of a status.
+
+`testing/interop/time_searches.py`, with the peak at `--scale 0.05 --data-scale 0.024`: release builds, 32 quiet cores, one index shard, one run each. Times are p50 / p99 in ms.
+
+| | before (8bb12a05) | after |
+|---|---|---|
+| ten most overdue | 46 / 643 | 32 / 50 |
+| ten last due | 49 / 122 | 25 / 36 |
+| count of a status, 1.26 million | 26 / 56 | 14 / 28 |
+| ten least overdue | 1,060 (two calls) | 31 / 46 |
+| count of a range, 668,000 | 1,218 (two calls) | 32 / 55 |
+| any ten, unsorted | | 6 / 10 |
+
+The aim of 25 ms at p99 is still missed. The estimate had been about 15, and what is left has not been profiled. A sort still passes over every candidate's code and every unflushed value,
+so it slows as those pile up between flushes, and it starts again each time that it outgrows a budget.
