@@ -91,7 +91,7 @@ def run(client: Client, order: Json, unknown: Any) -> Any:
         case "read":
             return sum(map(len, client.read(order["entities"]).entities.values()))
         case "scan":
-            pages = client.scan(order["prefix"], limit=order["limit"])
+            pages: Any = client.scan(order["prefix"], limit=order["limit"])
             return sum(len(values) for page in pages for values in page.values.values())
         case "search":
             return sum(len(it.items) for it in client.search(order["where"], limit=order["limit"]))
