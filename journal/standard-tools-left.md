@@ -1,7 +1,7 @@
 # Three mismatches with other tools that are left
 
 **PgBouncer** refuses the startup options that a PostgreSQL copy sends. [pgbouncer.patch](pgbouncer.patch) sets them after connecting, and takes the join out of the statement whose plan for a new table is slow.
-The copy's 54 tests pass with it. But its own test, through PgBouncer 1.18, timed out in one run of six, with a node that kept reconnecting. That was not settled, so the patch is not in.
+The copy's 54 tests pass with it. But its own test, through PgBouncer 1.18, timed out in one run of six, because it started a node before the pooler listened. It needs to wait for that; the patch is not in.
 
 **A long `REPEATABLE READ` reader** still slows the copy's writer: from 165 to 675 µs a write within five minutes, with one write in twenty to a hot key. Probably each lookup walks that key's dead index entries.
 
