@@ -49,3 +49,18 @@ That could happen without the patch too. So in the patch a new leader folds no b
 
 The last row is still three times what is due. Part is no waste, since a region that is behind also copies verdicts. But a new detour carries a second copy of each message, and a rewind still repeats up to a window.
 Each backlog is still folded as far as *some* quorum is ready for it, and those need not be the same quorum.
+
+## A second try: back off as well
+
+A count by kind of message showed each follower changing source about ten times a second, and being sent one record of nearly 1 MB each time, which no window stops.
+In [a second patch](../followers-backoff.patch), also **not applied,** the window is kept for each region, and stays shut for up to 2 s while rewinds bring nothing.
+
+| | rounds | queued in nodes, MB | carried once widened, MB (49 to 77 due) | a healthy region's longest wait |
+|---|---|---|---|---|
+| as now | 2 | 262, 268 | 601, 637 | 1.2 s |
+| each rewind quarters the window | 2 | 18, 53 | 240, 285 | 1.4 |
+| and it backs off, with one window for all regions | 3 | 2 to 8 | 93 to 128 | **6.0** |
+| the patch | 12 | 0 in the five that were read | 110 to 146 | 2.9 |
+
+From 25 to 50 MB of that is no waste: the late region copies verdicts and commit batches. But the healthy regions wait longer, and `a_congested_region_that_leads_holds_up_no_other` fails.
+We guess that the waste is what now makes a congested region look cut off, and so keeps it from leading. That was not traced.
