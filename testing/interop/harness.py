@@ -127,10 +127,10 @@ class Cluster(Process):
         return cls(folder, "demo", "--idle", *arguments, env=env)
 
     @classmethod
-    def alone(cls, folder, *arguments, env=None):
+    def alone(cls, folder, *arguments, env=None, attributes=FREIGHT):
         port = Port()
         listen = f"127.0.0.1:{port.number}"
-        cluster = cls(folder, "start", "--listen", listen, *FREIGHT.split(), *arguments, env=env)
+        cluster = cls(folder, "start", "--listen", listen, *attributes.split(), *arguments, env=env)
         cluster.port = port
         return cluster
 

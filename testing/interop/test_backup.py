@@ -134,6 +134,22 @@ def test_a_backup_fills_an_empty_cluster_of_three_regions_and_two_stripes(
         assert answers(third) == expected
 
 
+def test_a_restore_indexes_the_attributes_of_the_new_cluster_and_not_the_old(
+    backed_up: tuple[Cluster, Path], tmp_path: Path
+) -> None:
+    old, backup = backed_up
+    for key, dock in zip(KEYS, ["north", "south", "north"], strict=False):
+        call(old, "write", entity=key, set={"dock": dock})
+    assert call(old, "search", where={"dock": "north"})["error"]["code"] == "invalid"
+    assert "entities" in call(old, "search", where={"status": "late"})
+    old.run("backup", "--to", backup)
+    with Cluster.alone(tmp_path / "new", attributes="--indexed dock") as new:
+        new.run("restore", "--from", backup)
+        assert answers(new) == answers(old)
+        assert call(new, "search", where={"dock": "north"})["entities"] == [KEYS[0], KEYS[2]]
+        assert call(new, "search", where={"status": "late"})["error"]["code"] == "invalid"
+
+
 def test_nothing_that_a_client_has_from_the_old_cluster_is_trusted(
     backed_up: tuple[Cluster, Path], tmp_path: Path
 ) -> None:
