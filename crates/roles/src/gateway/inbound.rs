@@ -46,7 +46,7 @@ impl Gateway {
                 }
             }
             _ if !is_local => {}
-            (_, Message::RouteProbe(sent)) => self.submitter.on_probe(now, (from, None), sent),
+            (_, Message::RouteProbe(sent)) => self.on_probe(now, (from, None), sent),
             // Only a replica of the leader's own group carries its answers.
             (_, Message::Relay(RelayHop::From(leader), body))
                 if self.cluster.has(leader)
@@ -54,7 +54,7 @@ impl Gateway {
             {
                 match codec::decode(&body) {
                     Ok(Message::RouteProbe(sent)) => {
-                        self.submitter.on_probe(now, (leader, from.lane()), sent);
+                        self.on_probe(now, (leader, from.lane()), sent);
                     }
                     Ok(Message::Relay(..)) | Err(_) => {}
                     Ok(answer) => self.receive(now, leader, answer),
@@ -164,6 +164,12 @@ impl Gateway {
             matches!(&task.stage, TaskStage::Waiting(Freshness::Passed(block)) if is_lost(block))
                 || task.bookmark.unmerged.iter().any(is_lost)
         });
+    }
+
+    fn on_probe(&mut self, now: Instant, route: (Peer, Option<Lane>), sent: Instant) {
+        if self.submitter.on_probe(now, route, sent) {
+            self.next_sweep = now;
+        }
     }
 
     fn on_reply(&mut self, now: Instant, id: CorrelationId, answer: Result<Logged, DenialReason>) {

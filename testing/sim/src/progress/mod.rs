@@ -11,6 +11,7 @@ mod long_cuts;
 mod rebuilds;
 mod recovery;
 mod replays;
+mod resends;
 mod returns;
 mod texts;
 mod two_regions;

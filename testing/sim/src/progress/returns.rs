@@ -29,6 +29,7 @@ const NAME_BYTES: usize = 240;
 const PRICES: Prices = Prices {
     per_call: Duration::ZERO,
     per_byte: Duration::from_nanos(10),
+    per_submission: Duration::ZERO,
     per_read: Duration::ZERO,
     per_byte_read: Duration::from_nanos(10),
     per_verdict_learned: Duration::from_micros(400),

@@ -7,6 +7,7 @@ use std::collections::VecDeque;
 use std::time::Duration;
 
 use meridian_model::{Peer, codec};
+use meridian_protocol::Message;
 
 use super::process::ProcessInput;
 use super::{Pid, SimEvent, World};
@@ -21,6 +22,8 @@ pub(crate) struct Prices {
     pub(crate) per_call: Duration,
     /// Work with no price of its own is taken to be in proportion to the messages that bring it.
     pub(crate) per_byte: Duration,
+    /// For each proposal or barrier that a hub is sent, even a copy.
+    pub(crate) per_submission: Duration,
     /// The wait for a tape's disk. A load's is not spent on the core.
     pub(crate) per_read: Duration,
     /// For using records from a tape's disk, or sending them on, whoever has read them.
@@ -58,7 +61,12 @@ impl Prices {
     fn of(&self, input: &ProcessInput) -> Duration {
         match input {
             ProcessInput::Call(..) => self.per_call,
-            ProcessInput::Message(.., it) => INPUT + self.per_byte * codec::encoded_len(it) as u32,
+            ProcessInput::Message(.., it) => {
+                let submissions = if let Message::Submit(_, all) = it { all.len() } else { 0 };
+                INPUT
+                    + self.per_byte * codec::encoded_len(it) as u32
+                    + self.per_submission * submissions as u32
+            }
             ProcessInput::Input(_) | ProcessInput::Done(..) | ProcessInput::Returned(..) => INPUT,
         }
     }
