@@ -69,3 +69,10 @@ On 953ad49e it took 328 s, with 85 s of load. These figures are from `status`, w
 - Under load, west's stores only kept pace. One worker that we sampled was full: its generator took 0.8 of a core, three times the usual, and the tunnel one more.
 - With no load, the backlog still fell by only 120,000 a second. So something besides cores binds it. Backlogs still go by their old credit, and not by the allocator; that is the next thing to look at.
 - A hub's ordering thread in west was 84% busy at 200 s.
+- **West decided transactions again about 715 s after the heal.** Its sequencer then kept changing leader for ten minutes, until we ended the clients' resends. West failed 20 million updates, and a subscriber fell out.
+  The others' p99 in the median second was 177 / 132 before the cut, 122 / 102 during it, and 175 / 143 after. `verify` timed out, and no ack was checked.
+
+## The third try, on 839fb7da
+
+**The questions.** Backlogs now [go by measured capacity](a-backlog-by-capacity.md), and [resends go in portions](bugs/resends-depose-each-leader.md). Neither fault shows on one machine.
+How fast does west rejoin at the whole peak, and does it then stay open? The run has the four faults of `returns.toml`, and then `cut.toml`'s cut at half its length, over a tenth of the data.
