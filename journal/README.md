@@ -19,7 +19,8 @@ Triples are east / central / west, in ms. The least that physics allows a commit
 5. **[Contended callers take turns](hot-entities.md),** in a queue that is derived from the log. Attempts for each commit fell from 6.1 to 1.3, and the
    far region's share of the busiest entities rose from 3% to 31%.
 6. **[One rule moves every leader](leadership.md),** by whether it can get work done. With the five rules before it, 118 of 400 random patterns of broken links stalled.
-7. **[Admit by queueing delay](flow-control.md),** in place of four controllers that guessed from lateness. More have since grown around it. On one machine a region rejoins after a ten-minute cut in 14 s, where it took 250; on loaded VMs it is still slow.
+7. **[Resources report capacity, and one allocator shares it](reported-capacity.md).** A call is admitted once, and a refusal names the resource. It replaced twelve controllers, but is no shorter than they were,
+   and at three times capacity it serves 52 to 83% of it.
 8. **[Stores have no log of their own](store-trait.md).** Each saves its data and its position atomically, and replays the feed. On [our own LSM tree](own-tables.md) a write takes about 3 µs, where
    a library's took 10.
 9. **[Watch the transport](congestion-control.md).** BBR stalled every long link once in ten seconds, and [a cold receive window](receive-window.md) held a sudden load for over a second. One
@@ -60,17 +61,22 @@ Triples are east / central / west, in ms. The least that physics allows a commit
 - [the-tail-on-one-machine](the-tail-on-one-machine.md): at three tenths of the peak, the tail is the wait for a core.
 - [shard-sets](shard-sets.md): shards and indexes change by building a new set beside the old.
 - [second-restart](second-restart.md): a dead member is suspended, so that the other two can restart.
+- [a-backlog-by-capacity](a-backlog-by-capacity.md): measured capacity paces a merge.
+- [election-rules](election-rules.md): a sweep without each special rule.
+- [every-call-timed](every-call-timed.md): each call through each interface, and the worst gaps.
 - [rolling-upgrades](rolling-upgrades.md): the cluster names the formats that are written.
 
 ## Hot entities, queries and clients
 - [chains](chains.md): many commits in each turn, checked by value.
 - [ordered-attributes](ordered-attributes.md): ranges, sorting and counts.
-- [searches-in-transactions](searches-in-transactions.md): how a search could be certified. *Not built.*
+- [searches-in-transactions](searches-in-transactions.md): a search's hits travel to the certifier.
 - [a-go-client](a-go-client.md): its transport, the shared scenarios, and choices for standard tools.
+- [standard-tools-left](standard-tools-left.md): PgBouncer, long SQL readers, and closures that borrow. *Not built.*
 - [check-of-shards-and-queries](check-of-shards-and-queries.md): the independent check of these, and of reshards and upgrades.
 
 ## Results
-- [many-machines-again](many-machines-again.md): returns and a repair at the whole peak, on 108 machines.
+- [many-machines-again](many-machines-again.md): returns, a repair and cuts at the whole peak, on 108 machines.
+- [peak-and-twice-the-peak](peak-and-twice-the-peak.md): 33 starved machines, beside 953ad49e.
 - [baseline](baseline.md): the first whole version, and later ones measured against it.
 - [small-machines](small-machines.md): the smallest cluster, on nine crowded VMs.
 - [at-scale](at-scale.md): runs on separate machines, at growing sizes.
