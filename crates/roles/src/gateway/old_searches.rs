@@ -10,7 +10,7 @@ use std::collections::BTreeSet;
 use meridian_model::api::{Call, Error};
 use meridian_model::query::QueryAnswer;
 use meridian_model::{
-    Instant, Position, Read, SearchRead, SearchRecheck, Selection, Shard, limits,
+    Conflict, Instant, Position, Read, SearchRead, SearchRecheck, Selection, Shard, limits,
 };
 
 use super::claims::ChangeWork;
@@ -46,8 +46,14 @@ impl Gateway {
     pub(super) fn plan_repeat(&self, task: &Task) -> Option<Planned> {
         let Call::Transact { transaction, .. } = &task.call else { return None };
         let all = transaction.searches.iter().enumerate();
-        let (nth, oldest) = all.min_by_key(|(_, search)| search.checked_through())?;
+        let (nth, oldest) = all.clone().min_by_key(|(_, search)| search.checked_through())?;
         if task.repeats_left == 0 || oldest.checked_through() >= self.view.fresh_from() {
+            return None;
+        }
+        // Each list may hold megabytes, and together they must stay within what the log can reserve.
+        let others = all.filter(|(at, _)| *at != nth).filter_map(|(_, it)| it.recheck.as_ref());
+        let attached: usize = others.flat_map(|it| &it.changed).map(Conflict::size).sum();
+        if attached > limits::REQUEST_BYTES {
             return None;
         }
         let (plan, parts) =
