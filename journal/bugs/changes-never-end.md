@@ -24,3 +24,12 @@ A steward that has proposed a draining replica's return for 3 s in vain derives 
 If the drain's end was already on the merger's tape, it may still commit. The successor then starts as after a lost disk.
 
 Before, 22 of 2,600 fresh seeds hung. Those and the two above now pass, though the change redraws runs. One, 400010289, had another cause, which was not traced: a stream shard had no donor.
+
+## What is left
+
+With the fix, 2 of 2,300 fresh seeds hang. Neither has been traced to its cause.
+
+| seed | at the end |
+|---|---|
+| 400020199 | A machine of the only region is destroyed among blackouts. The successors of its two archive shards have no donor. |
+| 480020598 | A blackout comes while a stripe's successor joins, soon after another member's bad disk. The merger's leaders commit nothing. |
