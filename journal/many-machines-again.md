@@ -76,3 +76,17 @@ On 953ad49e it took 328 s, with 85 s of load. These figures are from `status`, w
 
 **The questions.** Backlogs now [go by measured capacity](a-backlog-by-capacity.md), and [resends go in portions](bugs/resends-depose-each-leader.md). Neither fault shows on one machine.
 How fast does west rejoin at the whole peak, and does it then stay open? The run has the four faults of `returns.toml`, and then `cut.toml`'s cut at half its length, over a tenth of the data.
+
+**Our script gave the load machines a flag that only the first takes,** so those four faults met no load. What was left of the machines' time allowed a cut of 200 s, over 21 million shipments, and 177 s of load after the heal.
+It ran out while the answers were being checked. **So there is no report, and no answer was checked.** These figures are from `status` and a hub's counters.
+
+| seconds after the heal | 1 | 46 | 82 | 124 | 173 | 185 | 223 |
+|---|---|---|---|---|---|---|---|
+| west's backlog, in millions | 16.6 | 13.7 | 11.5 | 7.6 | 3.3 | 0 | 0 |
+| its slowest key-value copy's lag | 39.5 | 41.8 | 26.1 | 0.8 | 0.2 | 0 | 0 |
+| its slowest index's | 40.1 | 49.4 | 56.8 | 64.3 | 58.1 | 52.2 | 0 |
+
+- **West opened about 180 s after the heal, as the load ended.** Under load, the whole cut would take over 500, against an aim of 150. Whether west stays open under load is not answered.
+- The key-value stores no longer bind. They gained up to 800,000 entries a second under load, where before they had only kept pace.
+- **The merge binds.** The log took about 320,000 entries a second, of which 195,000 were the other regions'. That leaves about one and a half times west's own rate, near the floor of 1.25.
+  We suspect `noise-slows-a-backlog`: among so many machines, some queue is always long. Next, ask of each voter's queue whether it stands, and only then take the longest.
