@@ -27,9 +27,9 @@ Before, 22 of 2,600 fresh seeds hung. Those and the two above now pass, though t
 
 ## What is left
 
-With the fix, 2 of 2,300 fresh seeds hang. Neither has been traced to its cause.
+With the fix, 2 of 2,300 fresh seeds hung.
 
-| seed | at the end |
-|---|---|
-| 400020199 | A machine of the only region is destroyed among blackouts. The successors of its two archive shards have no donor. |
-| 480020598 | A blackout comes while a stripe's successor joins, soon after another member's bad disk. The merger's leaders commit nothing. |
+**400020199 is fixed.** In a cluster of one region, an archive's only copy was destroyed while its filled successor was without power. The steward gave that move up, and began another that had no donor. The last copy lay unused in the successor's folder.
+A move now waits for a filled successor that may be the only copy, unless the old holder answers or an operator removes the successor's machine.
+
+**480020598 is open, and not traced.** A blackout comes while a stripe's successor joins, soon after another member's bad disk. The merger's leaders then commit nothing.

@@ -87,7 +87,8 @@ impl StageWatch {
         let is_unwanted = cluster.membership(it.to) != Membership::Member
             || (it.is_repair && can_go_back && cluster.membership(it.from) == Membership::Member);
         let is_now_a_repair = !it.has_begun() && !it.is_repair && at.is_dead(it.from);
-        if at.is_dead(it.to) || (is_unwanted && !it.has_begun()) {
+        let is_awaited = !is_unwanted && !can_go_back && self.has_filled_the_only_heir(cluster);
+        if (at.is_dead(it.to) && !is_awaited) || (is_unwanted && !it.has_begun()) {
             return Decision::Abandon;
         } else if is_now_a_repair
             || (it.has_begun()
@@ -108,6 +109,14 @@ impl StageWatch {
             (Some(store), Some(barrier)) => Decision::AwaitSave(store, barrier.fold.next()),
             _ => Decision::Wait,
         }
+    }
+
+    /// If so, and the old holder never returns, a third could be filled from nowhere else.
+    fn has_filled_the_only_heir(&self, cluster: &Cluster) -> bool {
+        let Move { role, successor, stage, .. } = self.subject;
+        matches!(successor, Some(Peer::Store { .. }))
+            && stage != Stage::Joining
+            && cluster.siblings(role).iter().all(|copy| Some(*copy) == successor)
     }
 
     /// The other replicas of its regional group. A store or a gateway has none.

@@ -84,9 +84,7 @@ fn moves_and_reshards_end_once_the_faults_among_them_have() {
     replay(480_000_231);
 }
 
-// Known issue: changes-never-end.
 #[test]
-#[should_panic(expected = "still waiting for every move and repair to end")]
 fn a_destroyed_machines_archive_shards_are_repaired_after_blackouts() {
     replay(400_020_199);
 }
