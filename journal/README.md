@@ -186,6 +186,7 @@ Triples are east / central / west, in ms. The least that physics allows a commit
 - [checking-every-answer](checking-every-answer.md): the checker. *Holding the record in memory is superseded by the next.*
 - [checking-in-shares](checking-in-shares.md): checking in bounded memory, on many machines.
 - [audit](audit.md): the promises, checked from outside.
+- [last-check](last-check.md): the latest independent check.
 - [checks-from-outside](checks-from-outside.md): what each independent check ran and found, up to 953ad49e.
 
 ## Bugs

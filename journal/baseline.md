@@ -115,3 +115,21 @@ gets 8.9, and 3.1 cores ([report](reports/peak.json)).
 
 In runs that alternated with 5c2d5d1's, c448077 gave 59 / 58 / 98, 55 / 54 / 94 and 55 / 54 / 95 on 9.0 to 9.6 cores. Since then the p99 of a search has gone
 from 34 ms to 6, and that of an update from 72 / 71 / 111 to 110 / 110 / 190, because [its batch crosses first](holding-back.md).
+
+## Later commits, on one machine
+
+`peak.toml` with a tenth as much data as load, on 32 hardware threads and one disk. Runs of 15 to 30 s; all are listed.
+
+| of the peak | commit | p99 | server cores | updates a core |
+|---|---|---|---|---|
+| 0.1 | cb866ee0, [alternating with 953ad49e](cost-of-right-answers.md) | 65 / 64 / 105; 55 / 55 / 96; 57 / 56 / 97 | 11.1 to 11.8 | 13,100 |
+| 0.1 | 26c826e2, likewise, on a busy host | 100 / 97 / 142; 88 / 85 / 127; and with one stall that is not explained, 1,276 / 1,170 / 1,289 | 10.8 to 13.0 | 12,200 |
+| 0.3 | 4b32053 | 60 / 60 / 100; 65 / 64 / 106 | 17 | 26,400 |
+| 0.35 | 4b32053 | 266 / 247 / 344, with the generator late | 18 | 29,000 |
+| 0.2 | 4c186a8 | 59 / 58 / 98 | 13.8 | 21,700 |
+| 0.25 | 1dc3221 | 103 / 84 / 135; 113 / 99 / 152; and with the host taking cores, 174 / 170 / 266 | 16.2 to 16.6 | 23,000 |
+| 0.25, built with `--profile dist` | 1dc3221 | 65 / 97 / 105; 71 / 70 / 109; 81 / 81 / 131 | 15.5 to 16.3 | 23,600 |
+
+A plain write's p99 is about 120 / 120 / 200, because [its batch crosses first](holding-back.md). The rows of 4c186a8 and 1dc3221 are from before it did. [On eleven nodes a region, and under stalls](what-a-verdict-waits-for.md), the waits are longer: 66 / 64 / 106 and 93 / 86 / 132, as medians of three runs on ac3c8b1.
+
+Three tenths of the peak is about the most that stays within 25 ms of the floor. Past that, the nodes and the load generator fill the machine.
