@@ -52,6 +52,8 @@ fn run(command: &mut Command) -> io::Result<(bool, String)> {
     // A file and not a pipe, which a process that a failed test left behind would keep open.
     let mut log = tempfile::NamedTempFile::new()?;
     let output = log.reopen()?;
+    // Backtraces would bury the message that says why a test failed.
+    command.env("RUST_BACKTRACE", "0");
     let status = command.stdout(output.try_clone()?).stderr(output).status()?;
     let mut printed = Vec::new();
     log.read_to_end(&mut printed)?;

@@ -174,6 +174,8 @@ async fn connect(
 ) -> Result<SendRequest<Full<Bytes>>> {
     let socket = meridian_api::dial::connect(address).await?;
     socket.set_nodelay(true)?;
+    // Otherwise a closed connection holds its port for a minute, and polling takes all that there are.
+    socket.set_zero_linger()?;
     let stream = TokioIo::new(match credentials {
         Some(it) => ClientTls::new(&it.roots)?.secure(address, socket).await?,
         None => socket.into(),

@@ -3,10 +3,12 @@
 #![allow(dead_code, reason = "no one test program uses all of it")]
 
 use std::io::{BufRead, BufReader};
+use std::net::UdpSocket;
 use std::path::Path;
 use std::process::{Child, Command, Stdio};
 use std::time::{Duration, Instant};
 
+use meridian_lab::local::Port;
 use rustix::process::{Pid, Signal, kill_process};
 use serde_json::Value;
 
@@ -80,17 +82,21 @@ pub(crate) async fn eventually<T>(what: &str, mut check: impl AsyncFnMut() -> Op
     }
 }
 
-/// A machine as `node add` takes it, with the two ports that it needs held meanwhile.
-pub(crate) fn free_machine() -> (String, [meridian_lab::local::Port; 2]) {
-    let reserve = |wanted: &str| meridian_lab::local::Port::reserve(wanted).unwrap();
-    loop {
-        let api = reserve("");
-        let next = format!("127.0.0.1:{}", api.address.port().wrapping_add(1));
-        let peer = reserve(&next);
-        if peer.address.to_string() == next {
-            return (api.address.to_string(), [api, peer]);
-        }
-    }
+/// A machine as `node add` takes it, and what holds the two ports in a row that it needs.
+///
+/// They are below those that the kernel hands out, of which connections can hold every even one.
+/// Two tests could both hold a TCP port that neither listens on, so a UDP port settles whose it is.
+pub(crate) fn free_machine() -> (String, (UdpSocket, [Port; 2])) {
+    let hold = |number: u16| {
+        let wanted = format!("127.0.0.1:{number}");
+        Port::reserve(&wanted).ok().filter(|port| port.address.port() == number)
+    };
+    let machines = (10_000..20_000).step_by(2).cycle().skip(rand::random_range(0..5_000));
+    let held = machines.take(5_000).find_map(|api| {
+        Some((UdpSocket::bind(("127.0.0.1", api)).ok()?, [hold(api)?, hold(api + 1)?]))
+    });
+    let (claim, ports) = held.expect("two ports in a row are free");
+    (ports[0].address.to_string(), (claim, ports))
 }
 
 /// Runs a command that shows its progress, and gives its result.
