@@ -2,7 +2,7 @@
 
 The plan was to run at 0.03, 0.1 and 0.3 of the peak and then the whole. **We could get 34 VMs, with 110 cores,** over
 an hour of asking, and that bounded us at 0.1. The most that served one cluster was 30. The runs did not predict success at
-full size either: they held the load, and missed the p99. [The figures](../docs/internals/performance.md) are kept with the documents.
+full size either: they held the load, and missed the p99. [The figures](#on-separate-machines-measured-at-a-fraction) are below.
 
 ## Where the cores go
 
@@ -44,3 +44,25 @@ One machine was taken away from us just after the load ended, so that run's clos
 
 [Run again](reports/cut-0.1-machines-again.json) on 4c186a8, with a tenth of the data: none of the five replicas that we looked at had a
 turn over 52 ms, and no unrejected transaction waited over 313. It was level after 323 s, again with the cut ending 9 s late.
+
+## On separate machines, measured at a fraction
+
+Small VMs whose network is a tunnel in user space, and whose hosts took up to a quarter of some machines' time. Their
+processors differ, and so do runs. Each row is one run, with all the data of its scale.
+
+| of the peak | machines; cores | busy: in all; in our processes | p50 | p99 | |
+|---|---|---|---|---|---|
+| 0.03, for 2 minutes | 9; 36 | 13.2; 5.6 | 61 / 62 / 103 | 101 / 96 / 174 | [4c186a8](reports/peak-0.03-machines.json) |
+| 0.1, for 5 minutes | 21; 54 | 24.3; 9.9 | 72 / 61 / 102 | 176 / 100 / 184 | [1dc3221](reports/peak-0.1-machines.json) |
+
+At 0.1, each region held 42 million shipments, imported in under three minutes, for 3,900 clients. Every update was acked, and
+all four stores were within 200 ms at p99.
+
+With faults, at 0.1 with a tenth of its data, on 30 machines (4c186a8):
+
+| | longest wait of a transaction that was not rejected |
+|---|---|
+| [power loss](reports/power-loss-0.1-machines.json) of the merger's leader; a stripe's; a key-value node | 955; 751; 298 ms |
+| [a region cut off](reports/cut-0.1-machines-again.json) for ten minutes: 5.1 million entries, level after 323 s | 313 ms in the other regions, whose p99 over the whole run was 92 / 80 |
+
+![Each second's p99 round those power losses](../docs/internals/plots/faults.svg)

@@ -56,3 +56,16 @@ before it loads any. Next to try: let a replay feed `Store::import` with no spoo
 
 Entities that were written take no spool, and are the ones that gain from the second change. Their run was cut off before it gave a figure. Cold p99 during a backup has no figure either: the script failed
 for want of a folder, which it now makes.
+
+### Later runs
+
+`measure_archive.py BINARY latency 10`, on 8bb12a05 and 32 cores: three backups took the cold p99 from 64 / 64 / 105 to 76 / 72 / 113 ms, and then from 58 / 58 / 103 to 105 / 106 / 148.
+
+These are for memory at two sizes. They are of the debug build on a busy machine, so the times say little.
+
+| entities | backup's size | backup | restore |
+|---|---|---|---|
+| generated | 74 MiB | 0.7 s, 67 MiB | 3.0 s, 68 MiB |
+| | 731 MiB | 7.3 s, 67 MiB | 35.2 s, 69 MiB |
+| written | 32 MiB | 1.5 s, 67 MiB | 4.5 s, 67 MiB |
+| | 307 MiB | 9.1 s, 90 MiB | 31.1 s, 134 MiB |

@@ -11,7 +11,53 @@ meridian bench testing/workloads/peak.toml --scale 0.1 --data-scale 0.01 --durat
 Each version brings its own load generator and layout. Triples are east / central / west, in ms, and the floor is
 40 / 40 / 80. Every run is listed. None had a breach, and `verify` agreed after each.
 
-## Now (4c186a8)
+## 839fb7da, against 953ad49e
+
+The runs alternated, for 20 s each, on 32 AMD EPYC cores, with a tenth as much data as load. **The nodes' folders were in memory, where a sync costs nothing,** so these rows do not compare with those of other sections.
+839fb7da was not run against the first version, with `--ordered eta`, or on eleven nodes a region. The last column is how long the host kept a round of both scales waiting for a core.
+
+| scale | commit | cold p50 | cold p99 | update p99 | get p99 | server cores | hot, unanswered | waited, s |
+|---|---|---|---|---|---|---|---|---|
+| 0.1 | 953ad49e | 49 / 49 / 89 | 56 / 56 / 97 | 117 / 118 / 198 | 9.4 | 10.17 | 173 | 9 |
+| | | 49 / 49 / 89 | 53 / 54 / 93 | 115 / 115 / 195 | 8.8 | 9.16 | 172 | 2 |
+| | | 49 / 50 / 89 | 54 / 54 / 94 | 115 / 115 / 196 | 8.9 | 9.44 | 179 | 4 |
+| | 839fb7da | 49 / 49 / 89 | 53 / 53 / 93 | 114 / 115 / 195 | 8.7 | 9.07 | 174 | 15 |
+| | | 49 / 49 / 89 | 53 / 53 / 94 | 115 / 115 / 196 | 8.9 | 9.86 | 181 | 47 |
+| | | 49 / 49 / 89 | 53 / 53 / 93 | 115 / 115 / 195 | 8.7 | 9.00 | 184 | 1 |
+| 0.3 | 953ad49e | no report: the round reached our limit of 180 s, where the others took 159 to 171 | | | | | | 9 |
+| | | 52 / 52 / 92 | 61 / 61 / 101 | 129 / 130 / 209 | 15.3 | 18.80 | 1,382 | 2 |
+| | | 52 / 52 / 92 | 62 / 61 / 101 | 131 / 132 / 211 | 16.4 | 18.68 | 1,390 | 4 |
+| | 839fb7da | 53 / 53 / 93 | 64 / 63 / 105 | 130 / 131 / 211 | 16.7 | 18.42 | 1,400 | 15 |
+| | (generator late) | 59 / 59 / 99 | 148 / 164 / 185 | 200 / 212 / 284 | 87.7 | 18.48 | 1,538 | 47 |
+| | | 51 / 52 / 92 | 60 / 59 / 99 | 127 / 125 / 204 | 13.5 | 18.25 | 1,391 | 1 |
+
+The medians of the cores are 4% and 2% lower. At 0.1 that is within the spread.
+
+## ecdf5529, against 953ad49e
+
+Likewise, but on a disk. Every update was acked. The generator took 7.0 to 7.7 cores at 0.3 and was late in all six runs, which the waits include.
+
+| scale 0.3 | cores | cold p50 | cold p99 | update p99 | largest node MiB | unanswered cold, hot | generator late p99 |
+|---|---|---|---|---|---|---|---|
+| 953ad49e 1 | 18.30 | 114/107/153 | 237/254/292 | 431/479/544 | 1663 | 0, 2277 | 17 |
+| ecdf5529 1 | 17.86 | 72/68/112 | 308/263/359 | 436/379/521 | 1668 | 0, 1886 | 129 |
+| 953ad49e 2 | 18.45 | 76/73/117 | 223/232/352 | 425/416/521 | 1664 | 0, 1899 | 134 |
+| ecdf5529 2 | 17.77 | 88/86/124 | 534/674/500 | 544/573/573 | 1667 | 1, 2063 | 245 |
+| 953ad49e 3 | 18.33 | 98/94/137 | 303/278/406 | 548/487/642 | 1660 | 0, 2066 | 17 |
+| ecdf5529 3 | 17.81 | 121/113/160 | 841/788/764 | 1218/1200/1308 | 1667 | 24, 2413 | 158 |
+
+| scale 0.1 | cores | cold p50 | cold p99 | largest node MiB | unanswered (all hot) |
+|---|---|---|---|---|---|
+| 953ad49e 1 | 10.63 | 50/50/90 | 56/55/96 | 889 | 184 |
+| ecdf5529 1 | 10.56 | 50/50/90 | 55/54/95 | 838 | 169 |
+| 953ad49e 2 | 11.18 | 51/51/91 | 57/56/97 | 889 | 181 |
+| ecdf5529 2 | 10.61 | 51/50/90 | 55/55/96 | 828 | 182 |
+| 953ad49e 3 | 11.03 | 51/50/91 | 56/56/96 | 893 | 190 |
+| ecdf5529 3 | 10.26 | 50/50/90 | 55/55/95 | 836 | 175 |
+
+One run of 8bb12a05 at 0.1 with `--nodes 11`, while its nodes were stalled 1,404 times, had a cold p50 of 51 / 51 / 91 and a p99 of 85 / 92 / 132 on 12.11 cores. The longest wait was 545 ms, and 259 hot transactions went unanswered.
+
+## 4c186a8, against the first version
 
 The host was busy. The last column is how long it kept the run waiting for a core, and only the second pair's later run was undisturbed.
 
@@ -25,7 +71,7 @@ The host was busy. The last column is how long it kept the run waiting for a cor
 | | 54 / 54 / 94 | 72 / 69 / 111 | 89 / 88 / 130 | 8.5 | 9.8 | 69 |
 
 Undisturbed, that is the same as ee1b80d: the work between them was for [small machines](fewer-packets.md) and
-[stalling ones](stalling-machines.md). [Higher scales](../docs/internals/performance.md) are with the documents. Other triangles, at a quarter of
+[stalling ones](stalling-machines.md). [Higher scales](#earlier-runs-at-several-scales) are below. Other triangles, at a quarter of
 the peak, one run each: 30 / 60 / 70 gave a p99 of 63 / 60 / 96 over a floor of 30 / 30 / 60. With 80 / 80 / 80, on a disturbed host,
 the p50 was 106 / 105 / 101, the p99 498 / 400 / 442, and 1% of updates were refused.
 
@@ -116,7 +162,7 @@ gets 8.9, and 3.1 cores ([report](reports/peak.json)).
 In runs that alternated with 5c2d5d1's, c448077 gave 59 / 58 / 98, 55 / 54 / 94 and 55 / 54 / 95 on 9.0 to 9.6 cores. Since then the p99 of a search has gone
 from 34 ms to 6, and that of an update from 72 / 71 / 111 to 110 / 110 / 190, because [its batch crosses first](holding-back.md).
 
-## Later commits, on one machine
+## Earlier runs at several scales
 
 `peak.toml` with a tenth as much data as load, on 32 hardware threads and one disk. Runs of 15 to 30 s; all are listed.
 

@@ -84,3 +84,21 @@ It did not beat its absence, and is not in the product. These are for the hundre
 | 150 ms | 33%, 2.07 | 32%, 2.47 | 32%, 2.28 |
 
 **Not built.** A link could skip its pre-read, since its gateway has just read that value, and skip the gateway's pace. Each would shorten a hand-off by about a third on separate machines.
+
+## On processes (1f71ace6)
+
+`hot.toml` for 15 s without and with `--pipelined`, and `hot-broken-chains.toml` for 45 s, at `--scale 0.05 --data-scale 0.005` on 32 cores. The rounds waited 24, 1 and 2 s for the host.
+
+| | within 1 s | attempts | busiest, a second | least region's share | cold p99 | cores | hot unanswered |
+|---|---|---|---|---|---|---|---|
+| turns 1 | 79.7% | 1.28 | 16 | 32.9% | 59/58/100 | 10.26 | 5703 |
+| turns 2 | 79.8% | 1.27 | 17 | 32.8% | 62/62/103 | 10.14 | 5677 |
+| turns 3 | 79.9% | 1.27 | 17 | 32.8% | 54/54/95 | 9.68 | 5654 |
+| chains 1 | 99.8% | 1.18 | 179 | 33.0% | 56/55/96 | 10.16 | 47 |
+| chains 2 | 99.8% | 1.18 | 177 | 33.0% | 55/56/95 | 10.12 | 60 |
+| chains 3 | 99.8% | 1.18 | 179 | 33.1% | 54/54/95 | 9.15 | 37 |
+| kills and vanishing 1 (generator late) | 99.5% | 1.17 | 172 | 32.9% | 93/89/128 | 12.49 | 400 |
+| kills and vanishing 2 | 99.4% | 1.17 | 171 | 32.8% | 85/88/132 | 10.26 | 463 |
+| kills and vanishing 3 | 99.8% | 1.17 | 177 | 33.0% | 62/59/103 | 10.58 | 175 |
+
+The runs with faults have no control, so they do not show that p99 and cores stay within 5%.

@@ -28,3 +28,6 @@ The host took cores from the run of 16.6. Cold p99 was over 300 ms in all six.
 
 One allocation in 199 was traced before those changes, at two rates of each call. The places whose count rose by over half made 14 for each added write, 29 for a get, and 213 for a transaction with its read.
 A higher rate also brought more rounds, which that last figure includes; [it was 143](flat-transactions.md) by a like method. The aims are 10, 10 and 50.
+
+In three runs on 32 quiet cores, the certifier's benchmark judged 289,000, 297,000 and 338,000 transactions a second in its case of 40,000.
+9,000 idle watches cost a node 0.25, 0.26 and 0.24 cores, and took a commit's p99 from 3.6, 3.2 and 2.8 ms to 6.2, 5.7 and 5.0.

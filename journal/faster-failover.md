@@ -78,3 +78,18 @@ A run of 20 s with no fault at all had a p99 of 306 to 383 ms and 23,823 refusal
 A narrow link still makes nodes send far more than is due. After 20 s at 45% of their load, links carried 577 to 783 MB where 52 to 78 were due, in three rounds. The other regions waited 2.2 s at most.
 
 A paused merger's leader still costs a wait of 70 ms, a pre-vote, a vote and a commit. A gateway is told of a lost store copy, and asks another first. Its choice of leader, and the clients' choice of gateway, are as they were.
+
+## Another run (1f71ace6)
+
+`failover.toml --scale 0.1 --data-scale 0.01 --nodes 11 --check-share 0.25` on 32 cores. It waited 36 s for the host, and the generator was late. The cold p99 was 77 / 76 / 151 on 14.37 cores,
+and 1,712 hot transactions went unanswered. These are the longest waits in ms of a cold transaction that was not rejected.
+
+| | killed (350) | paused (350) | stopped (200) |
+|---|---|---|---|
+| merger | 257 | 319 | 176 |
+| sequencer | 190 | 315 | 127 |
+| stripe | 284 | 325 | **344** |
+| key-value | 235 | 237 | 121 |
+| gateway | **472** | 127 | **348** |
+
+Returns after 30 s cost 166 ms for a hub and 139 for a worker. The three misses were not traced. With rejected transactions, the longest wait was 672.

@@ -36,3 +36,13 @@ The slow search now gives all of its 30,000 hits, in 156 s.
 - **Wide rows are the worst gap, and it is open.** Rows of 300 attributes went in at 250 a second, while the command used 6 s of CPU in 119. The rate was about the same on a quiet
   and on an overloaded machine, which points to the gateway's admission of heavy writes. The cause is the leaders' pacer: 8 MiB of cost a second, at about 112 for each attribute, is 75,000 attributes, for any row of more than about 36. Cutting rows into lighter writes was not tried, since a row would no longer be atomic.
 - A wrong reading: 501 MB for wide rows and for every command after them. A child's peak includes its parent's, and the script had made the rows. It now makes them in another process, and 4,000 such rows take 53 MB.
+
+### Later runs
+
+`time_transfer.py`, once each, with rows of 12 attributes. Each cell has millions of attributes a second, and the command's memory.
+
+| | CSV import | export | Parquet import |
+|---|---|---|---|
+| the demo, 500,000 rows; 8bb12a05, release, 32 cores | 1.01, 80 MB | 1.20, 107 MB | 1.19, 102 MB |
+| a bare node, 500,000 rows; debug, a busy machine | 1.38, 94 MB | 1.34, 110 MB | 1.62, 95 MB |
+| the same, 5 million rows | 0.93, 110 MB | 0.77, 143 MB | 1.20, 114 MB |

@@ -64,3 +64,21 @@ Damaging them while the new replica joins was tried too. That is two bad disks, 
 
 Placement goes by fixed weights for each kind of role. The planner's costs need a stated load, which a running cluster does not keep.
 Fills are limited by count, and not by the flow control's spare capacity. Send intervals, and a role's preference for a source on its own machine, stay as they were until the role restarts.
+
+## Timed on 32 cores
+
+**Destroyed nodes** (1f71ace6, one run at 0.05 of the peak). A worker was made good in 80 s and a hub in 67, of which 60 is the wait before a repair. The longest cold transaction, update and read took 204, 305 and 54 ms, and the cold p99 was 54 / 54 / 94.
+
+**`grow_and_shrink.py` failed in both runs,** on the shrink. The second used `--duration 210 --still 15`, which is shorter than the test as written. They waited 129 and 43 s for the host.
+Each cell has the seconds taken; the ratio of the p99; and the longest cold transaction, update and read in ms.
+
+| step | 8bb12a05 | 1f71ace6 |
+|---|---|---|
+| grow | 32.9; 1.17; 418, 289, 332 | 33.1; 1.33; 408, 291, 330 |
+| split | 15.3; 0.97; 204, 340, 137 | 15.2; 1.18; 226, 264, 44 |
+| index | 17.1; 0.89; 196, 242, 30 | 16.6; 1.06; 244, 245, 25 |
+| merge | 60.8; 0.95; 228, 297, 61 | 69.8; 1.22; 281, 358, 63 |
+| shrink | 48.0; 1.47; **2,212, 1,982, 2,130** | unfinished after 70; **1,212, 1,229, 1,065** |
+
+The cold p99 was 73 / 70 / 113 against 80 / 78 / 120 left alone, and then 121 / 115 / 169 against 54 / 54 / 94. The second left 55 hot transactions unanswered. The largest node took 1,720 MiB.
+The cause was not found. One guess is that a client stays for a second at the gateway to which it fled, even if that one drains too. A small run did not confirm it.

@@ -62,3 +62,5 @@ Among 10 million shipments under load, the p99 was a copy's first two sorts, and
 
 The aim of 25 ms at p99 is still missed. The estimate had been about 15, and what is left has not been profiled. A sort still passes over every candidate's code and every unflushed value,
 so it slows as those pile up between flushes, and it starts again each time that it outgrows a budget.
+
+The nodes took 8.88 cores in the run before, and 9.38 in the run after. The control with no ordered attribute was cut off before its report.

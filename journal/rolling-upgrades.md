@@ -27,3 +27,6 @@ So no test yet changes a rule for verdicts at a fold.
 The first run of the audit ended with one node cut off for good. The demo was still the old build, and its relay reads each hello to tell who has dialled. It now ignores the versions.
 
 [`tools/upgrade.py`](../tools/upgrade.py) measures what the whole procedure costs clients.
+
+In one run of 8bb12a05 on 32 cores, at 0.05 of the peak, the longest cold transaction, update and read took 651, 635 and 672 ms. Only 256 hot transactions were refused.
+The cold p99 was 170 / 131 / 209, which is 1.7 to 2.1 times that of another run left alone. It had no control of its own.

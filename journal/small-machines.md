@@ -19,4 +19,27 @@ process took as much CPU as the node. The merger was folding 200 times a second,
 - A one-way connection now delays its TCP acknowledgements. We did not measure that by itself.
 
 We beat the peers' median in east and west, and not their p99. [Fewer packets](fewer-packets.md) is what came next, and
-[the present figures](../docs/internals/performance.md#beside-the-peers) have the peers beside them.
+[the later figures](#beside-the-peers) have the peers beside them.
+
+## Beside the peers
+
+One 4-core VM in each region, with `--replicas 1`, ran `small.toml --scale 0.01 --data-scale 1` for two minutes, three times (1c885f1). Its p99 was 85 / 73 / 94, 61 / 62 / 92 and
+61 / 58 / 93. The plot has the median. The peers had machines of the same kind, on another day, and their leader in central.
+
+![p99 at light load, beside the peers](../docs/internals/plots/peers.svg)
+
+What follows is older, from before [connections avoided BBR](congestion-control.md). The smallest production cluster, of nine VMs and 12 cores, running `small.toml` for 30 s (1dc3221). The peers had one 4-core VM in each
+region with the leader in central, on the same day. Each p99 at light load rests on about 500 samples.
+
+| light load | p50 | p99 |
+|---|---|---|
+| Meridian, [two](reports/small-light-again-1.json) [runs](reports/small-light-again-2.json) | **57** / 67 / **99**; **55** / 58 / **101** | **85** / 114 / **130**; **77** / 89 / **132** |
+| etcd 3.4, two runs | 89 / 47 / 128; 91 / 46 / 127 | 116 / 67 / 178; 119 / 61 / 177 |
+| PostgreSQL 15, a stored function | 83 / **45** / 123 | 95 / **59** / 135 |
+| PostgreSQL 15, unlocking early | 84 / 46 / 124 | 107 / 65 / 141 |
+
+We were ahead in east and west, and well behind at p99 in central.
+
+[The whole load](reports/small-whole.json), of 200,000 attribute updates and 5,300 transactions a second, was held
+with a p99 of 196 / 204 / 340, and 458 ms for updates. That was one run, with the machines full. The best peer had held 105,000 updates a
+second, on another day.

@@ -63,3 +63,29 @@ against an aim of 35,000. At 0.1, eleven nodes a region took 15.7 and 14.0 cores
 - A second key-value copy that holds only `transactional` attributes would save about three cores, and half the disk.
 - One key-value thread for each machine would send about 40% fewer small packets.
 - A region's verdicts wait for every stripe's batches from the other regions. A verdict could be given before its position is announced for reading.
+
+## The five-minute runs, summed up
+
+**On 33 VMs with 228 cores,** an earlier version ran with no faults. Each region held 168 million shipments: the disks were too small for 420 million.
+
+Three runs of five minutes from a standing start, on 4b32053 ([one](reports/peak-whole-five-minutes-1.json), [two](reports/peak-whole-five-minutes-2.json),
+[three](reports/peak-whole-five-minutes-3.json)):
+
+| | median | range |
+|---|---|---|
+| p50 | 64 / 59 / 98 | 63-66 / 59-61 / 98-103 |
+| p99 over the run | 125 / 124 / 140 | 119-141 / 103-145 / 132-195 |
+| p99 in the median second | 99 / 90 / 118 | 98-109 / 89-93 / 114-129 |
+| updates acked | 100% | 99.98-100% |
+| server cores | 62 | 61.7-62.4 |
+| p99 until visible: key-value, stream, archive | 48, 197, 236 ms | at most 268 |
+| the same for the index, which then flushed inside its applies | 4.3 s | 1.6-7.4 |
+
+The plot is of the second.
+
+![Each second's p99 at the whole peak](../docs/internals/plots/whole-peak.svg)
+
+These are the runs on separate machines. They are of several commits, and each dot is one run.
+
+![Waits against load](../docs/internals/plots/waits.svg)
+![Cores against load](../docs/internals/plots/cores.svg)

@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""Draws the plots in docs/internals/performance.md, from the kept reports that docs/internals/plots/plots.toml names.
+"""Draws the journal's plots, from the kept reports that docs/internals/plots/plots.toml names.
 
     pip install matplotlib && tools/plots.py
 """
