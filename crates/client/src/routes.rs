@@ -2,14 +2,16 @@
 //!
 //! A client has at most one link to each region, and as a rule only the one to its own. It stays
 //! with a gateway until that fails, and then takes the next; or until that stalls, and
-//! [another answers sooner](crate::hedge). A region is *down* once all its gateways have failed in
+//! [another answers sooner](crate::hedge). Each client has its own order of gateways, so those of one
+//! that fails spread over all the others. A region is *down* once all its gateways have failed in
 //! a row. A region that is down is still dialled, and is used again as soon as a gateway answers.
 //! So is a gateway that the client prefers.
 
-use std::sync::Mutex;
+use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
 use meridian_model::api::Error;
+use rand::seq::SliceRandom;
 use tokio::time::Instant;
 
 use crate::config::Gateways;
@@ -66,11 +68,11 @@ impl RegionRoutes {
         let prefers = |rank| prefers_first && rank == 0;
         let routes = regions.into_iter().enumerate().map(|(rank, gateways)| RegionRoute {
             home: rank == 0,
-            current: if prefers(rank) { 0 } else { rand::random_range(0..gateways.len()) },
+            current: 0,
             prefers_first: prefers(rank),
             failback: None,
             failed_failbacks: 0,
-            gateways,
+            gateways: shuffled_after(prefers(rank).into(), gateways.to_vec()),
             access: access.clone(),
             link: None,
             refuge: None,
@@ -186,6 +188,11 @@ impl RegionRoutes {
     }
 }
 
+fn shuffled_after(fixed: usize, mut gateways: Vec<Arc<str>>) -> Gateways {
+    gateways[fixed..].shuffle(&mut rand::rng());
+    gateways.into()
+}
+
 impl RegionRoute {
     fn has(&self, address: &str) -> bool {
         self.gateways.iter().chain(&self.known.ever_listed).any(|gateway| **gateway == *address)
@@ -203,7 +210,8 @@ impl RegionRoute {
         self.prefers_first &= revised[0] == self.gateways[0];
         self.link.take_if(|_| current.is_none());
         self.current = current.unwrap_or_else(|| rand::random_range(0..revised.len()));
-        self.gateways = revised.into();
+        let kept = revised.iter().take_while(|it| self.gateways.contains(it)).count();
+        self.gateways = shuffled_after(kept, revised);
     }
 
     fn uses(&self, link: &GatewayLink) -> bool {

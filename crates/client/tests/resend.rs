@@ -166,7 +166,25 @@ async fn a_gateway_that_is_stopping_is_left_however_lately_it_was_dialled() {
     cluster.set([0], refusing(Code::Unavailable, 60_000));
     let config = Config::for_cluster(&cluster.file, Region(0)).prefer(cluster.address(0));
     Client::new(config.timeout(LONG)).write(update("e").set("n", 1)).await.unwrap();
-    assert_eq!(cluster.state().calls.last().unwrap().0, 1);
+    assert!([1, 2].contains(&cluster.state().calls.last().unwrap().0));
+}
+
+/// If they all took the next on the list, its load would double.
+#[tokio::test]
+async fn the_clients_of_a_gateway_that_stops_spread_over_the_others() {
+    let cluster = TestCluster::start().await;
+    cluster.set([0], refusing(Code::Unavailable, 60_000));
+    let config = Config::for_cluster(&cluster.file, Region(0)).prefer(cluster.address(0));
+    let mut taken = [0; 3];
+    for _ in 0..100 {
+        // A write is never hedged, which would spread them too.
+        Client::new(config.clone().home_only().timeout(LONG))
+            .write(update("e").set("n", 1))
+            .await
+            .unwrap();
+        taken[cluster.state().calls.last().unwrap().0] += 1;
+    }
+    assert!(taken[1] >= 15 && taken[2] >= 15, "{taken:?}");
 }
 
 #[tokio::test]

@@ -6,7 +6,7 @@ use std::sync::atomic::{AtomicBool, Ordering};
 
 use anyhow::Result;
 use axum::Router;
-use meridian_model::api::{Call, Code};
+use meridian_model::api::{Call, Code, Error};
 use meridian_model::{Cluster, Peer};
 use tokio::net::TcpListener;
 use tokio::task::JoinSet;
@@ -104,8 +104,7 @@ struct GatewayHandle {
 impl Service for GatewayHandle {
     fn submit(&self, job: GatewayJob) {
         match job {
-            GatewayJob::Call(request, caller) if self.is_draining.load(Ordering::Relaxed) => {
-                let refusal = stop::refusal("this node is stopping");
+            GatewayJob::Call(request, caller) if let Some(refusal) = self.draining() => {
                 self.refused(&request.call, refusal.code);
                 caller.send(Err(refusal));
             }
@@ -115,6 +114,10 @@ impl Service for GatewayHandle {
 
     fn refused(&self, call: &Call, code: Code) {
         self.calls.refused(call, code);
+    }
+
+    fn draining(&self) -> Option<Error> {
+        self.is_draining.load(Ordering::Relaxed).then(|| stop::refusal("this node is stopping"))
     }
 
     fn bulk_threads(&self) -> Option<&BulkThreads> {

@@ -4,6 +4,7 @@ use std::io::{BufRead, BufReader, Read, Write};
 use std::net::TcpStream;
 use std::sync::Barrier;
 
+use meridian_harness::upgrade_request;
 use rustix::process::{Pid, Signal, kill_process};
 use serde_json::json;
 
@@ -45,6 +46,31 @@ fn a_stopping_node_answers_every_call_and_then_closes_its_connection() {
         all_calling.wait();
         assert!(node.stop(Signal::TERM));
     });
+}
+
+/// A session's first ping would be answered at once, and a client that is looking for a quicker gateway would
+/// move to this one.
+#[test]
+fn a_node_that_refuses_calls_as_it_stops_opens_no_session() {
+    let root = tempfile::tempdir().unwrap();
+    let (node, said) = RunningCommand::until_ready(root.path(), "start --listen 127.0.0.1:0");
+    let HttpGateway(address) = HttpGateway::of(&said);
+    // Empty once the node has gone.
+    let status_of = |request: &str| {
+        let mut line = String::new();
+        if let Ok(mut connection) = TcpStream::connect(&address) {
+            let _ = connection.write_all(request.as_bytes());
+            let _ = BufReader::new(connection).read_line(&mut line);
+        }
+        line.get(9..12).unwrap_or_default().to_owned()
+    };
+    let (body, host) = (json!({"entities": ["e"]}).to_string(), format!("Host: {address}\r\n"));
+    let read =
+        format!("POST /v1/read HTTP/1.1\r\n{host}Content-Length: {}\r\n\r\n{body}", body.len());
+    assert_eq!([&read, &upgrade_request(&host)].map(|it| status_of(it)), ["200", "101"]);
+    kill_process(Pid::from_child(&node.0), Signal::TERM).unwrap();
+    while !["503", ""].contains(&&*status_of(&read)) {}
+    assert_ne!(status_of(&upgrade_request(&host)), "101");
 }
 
 #[tokio::test]
