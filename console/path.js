@@ -27,6 +27,7 @@ const NO_QUORUM = ['bad', 'No quorum'];
 const TROUBLES = {
   forked: 'forked log',
   old_copies: 'old disks',
+  orphaned: 'old disks',
   restored: 'restored',
   uncompared: 'waiting',
   superseded: 'replaced',

@@ -90,11 +90,11 @@ groups:
           runbook: docs/operations/runbook.md#the-global-log-has-forked
 
       - alert: MeridianOldDisks
-        expr: meridian_role_trouble{trouble=~"old_copies|forked"}
+        expr: meridian_role_trouble{trouble=~"old_copies|orphaned|forked"}
         for: 2m
         labels: {severity: critical}
         annotations:
-          summary: "{{ $labels.role }} on {{ $labels.instance }} lacks some of its log that another region has."
+          summary: "{{ $labels.role }} on {{ $labels.instance }} shows that its region has old disks."
           runbook: docs/operations/runbook.md#a-disk-is-damaged-lost-or-restored-from-a-backup
 
       - alert: MeridianNoDonor

@@ -127,7 +127,7 @@ impl From<Trouble> for Cause {
             Trouble::Diverged => Self::Diverged,
             Trouble::Unconfirmed => Self::Unconfirmed,
             Trouble::Forked => Self::Forked,
-            Trouble::OldCopies => Self::OldCopies,
+            Trouble::OldCopies | Trouble::Orphaned => Self::OldCopies,
             Trouble::Superseded => Self::Superseded,
             Trouble::Restored => Self::Restored,
             Trouble::Uncompared => Self::Uncompared,

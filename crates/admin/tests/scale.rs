@@ -129,6 +129,7 @@ fn status(cluster: &Cluster, index: usize, count: u64) -> NodeStatus {
             resources: Vec::new(),
         }),
         Peer::Stripe { .. } => Status::Stripe(StripeStatus {
+            is_orphaned: false,
             relayed: Vec::new(),
             log_check: LogCheck::Confirmed,
             ids: Default::default(),

@@ -506,3 +506,23 @@ fn a_write_that_waits_while_its_position_is_skipped_is_not_told_too_old() {
     leader.log.on_placed(&BatchRun { origin: Origin::default(), growth, first: Position(9) });
     assert_eq!(leader.answers(), [Err(DenialReason::Deferred), Ok(WriteAck::Global(Position(9)))]);
 }
+
+#[test]
+fn a_checkpoint_keeps_the_blocks_that_unfolded_batches_follow() {
+    let mut leader = StripeHarness::elected();
+    let block = |generation, number| SealedBlock {
+        number: meridian_model::BlockNumber(number),
+        sealer: meridian_model::Sealer { generation, term: 1 },
+        ..SealedBlock::default()
+    };
+    for follows in [block(7, 9), block(7, 4), block(3, 12)] {
+        leader.write(Ack::Regional, 8);
+        leader.log.follow(leader.next.term, &[follows]);
+        leader.commit();
+    }
+    let last = leader.log.length().batches.0;
+    leader.log.checkpoint(&mut leader.disk);
+    let restarted = StripeLog::new(leader.log.group, &support::cluster(1));
+    let kept = Vec::from_iter(restarted.prerequisites().iter().map(|it| (it.batch.0, it.block)));
+    assert_eq!(kept, [(last - 1, block(7, 9)), (last, block(3, 12))]);
+}

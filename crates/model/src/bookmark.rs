@@ -79,14 +79,7 @@ impl Bookmark {
 
     /// Also covers `block`, and the blocks before it.
     pub fn cover(&mut self, block: SealedBlock) {
-        match self.unmerged.iter_mut().find(|known| known.shares_generation(block)) {
-            // Each by itself, or a deposed leader's block could hide its successor's lost one.
-            Some(known) => {
-                known.number = known.number.max(block.number);
-                known.sealer = known.sealer.max(block.sealer);
-            }
-            None => self.unmerged.push(block),
-        }
+        block.add_to(&mut self.unmerged);
     }
 
     /// Whether both are from one founding of one cluster, as far as they say.

@@ -43,10 +43,26 @@ impl SealedBlock {
     }
 
     /// Whether a log that has this block has `other` too, in the same generation.
-    pub(crate) fn covers(self, other: Self) -> bool {
+    pub fn covers(self, other: Self) -> bool {
         self.shares_generation(other)
             && other.number <= self.number
             && other.sealer.term <= self.sealer.term
+    }
+
+    /// The least that covers both, which must share a generation. Number and term each rise by
+    /// itself, or a deposed leader's block could hide its successor's lost one.
+    #[must_use]
+    pub fn join(self, other: Self) -> Self {
+        let (number, sealer) = (self.number.max(other.number), self.sealer.max(other.sealer));
+        Self { number, sealer, ..self }
+    }
+
+    /// Makes a list that has one block for each generation cover this one too.
+    pub fn add_to(self, blocks: &mut Vec<Self>) {
+        match blocks.iter_mut().find(|known| known.shares_generation(self)) {
+            Some(known) => *known = known.join(self),
+            None => blocks.push(self),
+        }
     }
 }
 

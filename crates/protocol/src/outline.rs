@@ -92,7 +92,9 @@ mod tests {
     #[test]
     fn it_includes_each_prefix_of_its_log_and_of_no_other_branch() {
         let held = [0, 1, 1, 0, 0, 1, 1, 0, 2, 2, 0];
-        let batch = |leader| Batch::default().pack(Default::default(), false, leader, Vec::new());
+        let batch = |leader| {
+            Batch::default().pack(Default::default(), false, leader, Vec::new(), Vec::new())
+        };
         for (folded, known) in (0..=held.len()).flat_map(|it| (0..=11).map(move |n| (it, n))) {
             let mut outline = BatchOutline::default();
             let mut extend = |folded, through| {

@@ -145,6 +145,8 @@ pub struct StripeStatus {
     pub fed: Watermark,
     /// Since it started, it has refetched every remote batch that its disk may have held before.
     pub backfilled: bool,
+    /// It has a batch that follows a lost block, and so can never be sealed.
+    pub is_orphaned: bool,
     /// See [`HubStatus::relayed`].
     pub relayed: Vec<Peer>,
     pub log_check: LogCheck,
@@ -369,6 +371,7 @@ impl Status {
             Self::Hub(hub) => {
                 self.groups().find_map(GroupStatus::trouble).or(in_region(hub.health))
             }
+            Self::Stripe(stripe) if stripe.is_orphaned => Some(Trouble::Orphaned),
             Self::Stripe(stripe) => {
                 let in_cluster = (!stripe.backfilled).then_some(Trouble::Backfilling);
                 on_disk(stripe.disk_pressure).or(stripe.group.trouble()).or(in_log).or(in_cluster)

@@ -15,6 +15,7 @@ pub enum Trouble {
     Diverged,
     Forked,
     OldCopies,
+    Orphaned,
     Superseded,
     Restored,
     Uncompared,
@@ -63,6 +64,9 @@ impl Trouble {
             }
             Self::OldCopies => {
                 ("old_copies", "has less of its region's log than another region has")
+            }
+            Self::Orphaned => {
+                ("orphaned", "has writes that follow others which its region's hubs have lost")
             }
             Self::Superseded => {
                 ("superseded", "has no vote, since another process has run under its name")

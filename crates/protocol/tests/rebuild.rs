@@ -56,6 +56,7 @@ fn status(peer: Peer, epoch: Epoch, leader: Peer) -> Option<(Peer, Status)> {
             disk_pressure,
         }),
         Peer::Stripe { .. } => Status::Stripe(StripeStatus {
+            is_orphaned: false,
             relayed: Vec::new(),
             log_check: LogCheck::Confirmed,
             ids: Default::default(),

@@ -24,6 +24,7 @@ fn a_borrowed_write_is_the_write_that_was_packed() {
         true,
         1,
         Vec::new(),
+        Vec::new(),
     );
     assert_eq!(read_prefix::<LogTime>(&record), TIME);
 

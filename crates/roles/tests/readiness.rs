@@ -103,6 +103,7 @@ fn a_hub_is_no_longer_ready_for_batches_that_a_wiped_replica_had() {
         hub(REMOTE),
         Heartbeat {
             generation: None,
+            lacks_prerequisite: false,
             ping,
             to_boot: None,
             leads: true,

@@ -16,7 +16,7 @@ static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
 struct SimArgs {
     /// One seed, or a range such as 0..2000. From 175000000 on, each has copies that lag;
     /// from 200000000 on, each replaces machines; from 225000000 on, each restores a region,
-    /// and from 240000000 on does not tell it;
+    /// and from 240000000 on does not tell it; from 245000000 on, its hubs are older than its stripes;
     /// from 250000000 on, each deposes leaders; from 400000000 on, each moves roles;
     /// from 470000000 on, clients filter, sort and count;
     /// from 480000000 on, each changes machines and replaces shards;

@@ -1,6 +1,7 @@
 //! A region restarts whole. It may have lost power or come back from snapshots, and cannot tell which.
 
 mod lost_tails;
+mod orphans;
 
 use std::time::Duration;
 

@@ -47,7 +47,7 @@ pub(crate) async fn run(sim: &Sim) {
         Scenario::Restoration => disaster::restoration(sim).await,
         Scenario::Fork => fork::run(sim).await,
         Scenario::Rollback => return rollback::run(sim).await,
-        Scenario::Snapshots => snapshots::run(sim).await,
+        Scenario::Snapshots(skew) => snapshots::run(sim, skew).await,
         Scenario::Grey(incident) => grey::run(sim, incident).await,
         Scenario::FastClocks { is_scattered } => return fast_clocks::run(sim, is_scattered).await,
     };

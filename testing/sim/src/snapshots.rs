@@ -16,6 +16,7 @@ use crate::clients;
 use crate::disaster::{self, LOAD};
 use crate::faults::{Fault, Nemesis, Scope};
 use crate::fork::keep_writing;
+use crate::plan::{Scenario, SimPlan};
 use crate::rng::SimRng;
 use crate::scenario::{CONVERGENCE, vouch};
 use crate::tasks::{Sim, TaskHandle};
@@ -25,7 +26,19 @@ use crate::world::{Backup, Link, NodeIndex, STRAGGLE, World, regions_of_nodes};
 const RESTORING: Duration = Duration::from_secs(1);
 const DEPOSING: Duration = Duration::from_millis(500);
 
-pub(crate) async fn run(sim: &Sim) -> Vec<TaskHandle> {
+/// In what order the snapshots are taken.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum Skew {
+    Any,
+    /// During a cut, so the stripes are left with writes that follow blocks which nobody has.
+    HubsFirst,
+}
+
+pub(crate) fn draw_skewed(rng: &mut SimRng) -> SimPlan {
+    SimPlan::draw_snapshots(rng).with_scenario(Scenario::Snapshots(Skew::HubsFirst))
+}
+
+pub(crate) async fn run(sim: &Sim, skew: Skew) -> Vec<TaskHandle> {
     let (nemesis, mut rng, cluster) = (Nemesis::new(sim), sim.rng(), &sim.plan.cluster);
     sim.world().await_within("a region to be restored", LOAD * 2 + CONVERGENCE);
     let victim = nemesis.choose_victim();
@@ -39,18 +52,23 @@ pub(crate) async fn run(sim: &Sim) -> Vec<TaskHandle> {
     }
 
     // With no clients of its own its log stands still, and only its votes are old.
-    let is_idle = rng.chance(0.25);
+    let is_idle = skew == Skew::Any && rng.chance(0.25);
     let start_clients = || clients::start(sim, sim.now() + LOAD + STRAGGLE);
     let early_clients = (!is_idle).then(start_clients);
     sim.sleep(rng.millis(500..=1_500)).await;
     let isolated = if is_idle {
         Some(third)
+    } else if skew == Skew::HubsFirst {
+        Some(restored)
     } else {
         rng.pick(&[Some(restored), Some(restored), Some(third), None])
     };
     let isolated = cut_off(sim, isolated, &mut rng);
     sim.sleep(rng.millis(0..=1_000)).await;
-    let snapshots = take_snapshots(sim, victim, &mut rng).await;
+    let snapshots = match skew {
+        Skew::Any => take_snapshots(sim, victim, &mut rng).await,
+        Skew::HubsFirst => take_hubs_first(sim, victim, &mut rng).await,
+    };
     if rng.chance(0.3) {
         nemesis.inject(rng.pick(&[Fault::Resign, Fault::CutRoles]), victim, DEPOSING);
     }
@@ -86,7 +104,10 @@ pub(crate) async fn run(sim: &Sim) -> Vec<TaskHandle> {
 
     let trouble = |world: &World, peer: &Peer| world.status(*peer).and_then(Status::trouble);
     let is_healthy = |world: &World| peers.iter().all(|peer| trouble(world, peer).is_none());
-    let is_old = |world: &World| is_restored && has_old_group(world, &peers);
+    let is_old = |world: &World| {
+        let is_shown = |trouble| has_group_that_is(trouble, world, &peers);
+        is_restored && (is_shown(Trouble::OldCopies) || is_shown(Trouble::Orphaned))
+    };
     sim.until(|world| is_healthy(world) || is_old(world)).await;
     if is_healthy(&sim.world()) {
         let mut world = sim.world();
@@ -95,6 +116,8 @@ pub(crate) async fn run(sim: &Sim) -> Vec<TaskHandle> {
         world.coverage.add("snapshots: rejoined without some acks", has_lost.into());
         world.await_within("the clients to finish", LOAD + CONVERGENCE);
     } else {
+        let is_orphaned = has_group_that_is(Trouble::Orphaned, &sim.world(), &peers);
+        sim.world().coverage.add("snapshots: a write followed a lost block", is_orphaned.into());
         sim.world().coverage.note("snapshots: rebuilt");
         disaster::start_over(sim, victim).await;
     }
@@ -122,10 +145,29 @@ async fn take_snapshots(sim: &Sim, victim: NodeIndex, rng: &mut SimRng) -> Vec<(
     snapshots
 }
 
-/// Whether `status` calls every replica of some group old, and so says to rebuild the region.
-fn has_old_group(world: &World, peers: &[Peer]) -> bool {
-    let is_old =
-        |it: &Peer| world.status(*it).and_then(Status::trouble) == Some(Trouble::OldCopies);
+async fn take_hubs_first(sim: &Sim, victim: NodeIndex, rng: &mut SimRng) -> Vec<(Peer, Backup)> {
+    let (hubs, mut others): (Vec<Peer>, Vec<Peer>) = Nemesis::new(sim)
+        .peers(Scope::Region, victim)
+        .into_iter()
+        .partition(|peer| matches!(peer, Peer::Hub { .. }));
+    let back_up = |peer: Peer| (peer, sim.world().back_up(peer));
+    clients::write_in_turn(sim, hubs[0].region(), sim.now() + Duration::from_millis(500));
+    sim.sleep(rng.millis(0..=200)).await;
+    let mut snapshots = Vec::from_iter(hubs.into_iter().map(back_up));
+    let gap = Duration::from_millis(rng.pick(&[5, 20, 100]));
+    while !others.is_empty() {
+        let next = others.swap_remove(rng.below(others.len()));
+        if matches!(next, Peer::Stripe { .. }) {
+            sim.sleep(rng.up_to(gap)).await;
+        }
+        snapshots.push(back_up(next));
+    }
+    snapshots
+}
+
+/// Whether every replica of some group has this trouble, for which `status` says to rebuild the region.
+fn has_group_that_is(trouble: Trouble, world: &World, peers: &[Peer]) -> bool {
+    let is_old = |it: &Peer| world.status(*it).and_then(Status::trouble) == Some(trouble);
     let group = |of: Peer| peers.iter().filter(move |it| RoleName::from(**it) == of.into());
     peers.iter().any(|peer| group(*peer).all(is_old))
 }

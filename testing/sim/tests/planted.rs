@@ -7,7 +7,7 @@ use std::{iter, thread};
 use meridian_protocol::planted::{Bug, plant};
 use meridian_sim::{
     CHAINS, CHANGES, DEPOSED_LEADERS, DISASTERS, Detail, FORGETFUL, LAGS, PHANTOMS, REPLACEMENTS,
-    RESHARDS, ROLLBACKS, RUNS, SNAPSHOTS, erosions, run,
+    RESHARDS, ROLLBACKS, RUNS, SKEWED_SNAPSHOTS, SNAPSHOTS, erosions, run,
 };
 
 /// A small part of the sweep that every change must pass. The search stops at the first catch.
@@ -251,6 +251,11 @@ fn a_region_of_old_disks_that_goes_on() {
 #[test]
 fn a_region_that_is_known_to_be_restored_and_votes() {
     assert_caught_from(ROLLBACKS, Bug::TrustRestored, "one order");
+}
+
+#[test]
+fn a_batch_sealed_without_the_block_that_it_follows() {
+    assert_caught_from(SKEWED_SNAPSHOTS, Bug::SealOrphans, "real time");
 }
 
 #[test]

@@ -1,8 +1,8 @@
 //! A sweep proves something only about the paths that it reaches.
 
 use meridian_sim::{
-    DEPOSED_LEADERS, FORGETFUL, REPLACEMENTS, RETENTION, ROLLBACKS, SEARCHES, SNAPSHOTS, WIDE,
-    assert_sweep,
+    DEPOSED_LEADERS, FORGETFUL, REPLACEMENTS, RETENTION, ROLLBACKS, SEARCHES, SKEWED_SNAPSHOTS,
+    SNAPSHOTS, WIDE, assert_sweep,
 };
 
 #[test]
@@ -85,6 +85,12 @@ fn a_region_that_is_restored_and_not_told_loses_only_regional_acks_and_says_so()
         "snapshots: rejoined without some acks",
     ];
     assert_sweep(SNAPSHOTS..SNAPSHOTS + 40, &paths);
+}
+
+#[test]
+fn a_region_whose_hubs_are_older_than_its_stripes_is_rebuilt_if_a_write_follows_a_lost_block() {
+    let paths = ["snapshots: a write followed a lost block"];
+    assert_sweep(SKEWED_SNAPSHOTS..SKEWED_SNAPSHOTS + 20, &paths);
 }
 
 #[test]

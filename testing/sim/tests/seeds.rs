@@ -96,9 +96,7 @@ fn a_stripes_successor_joins_after_a_bad_disk_and_a_blackout() {
     replay(480_020_598);
 }
 
-// Known issue: a-write-outlives-its-bookmark.
 #[test]
-#[should_panic(expected = "real time")]
 fn a_restored_region_keeps_no_write_without_the_one_that_its_bookmark_covered() {
     replay(240_940_075);
 }

@@ -11,6 +11,7 @@ use meridian_replication::DedupTable;
 use serde::{Deserialize, Serialize};
 
 use super::locator::{WriteLocation, WriteLocator};
+use super::prerequisites::Prerequisites;
 
 pub(super) type WriteIds = DedupTable<WriteLocation>;
 
@@ -25,6 +26,7 @@ pub(crate) struct StripeState {
     /// See [`BatchRecord::measured`].
     pub(super) measured: LogTime,
     pub(super) dedup: WriteIds,
+    pub(super) prerequisites: Prerequisites,
 }
 
 impl StripeState {
@@ -40,7 +42,9 @@ impl StripeState {
         self.length.bytes += batch.bytes() as u64;
         self.length.control_records += u64::from(record.is_empty());
         self.time = batch.time.max(self.time);
-        if let Some(BatchRecord { measured, leader, touched, .. }) = BatchRecord::of(record) {
+        if let Some(record) = BatchRecord::of(record) {
+            self.prerequisites.note(self.length.batches, &record);
+            let BatchRecord { measured, leader, touched, .. } = record;
             touched.0.iter().flatten().for_each(|key| self.dedup.touch(self.time, key));
             self.measured = measured.max(self.measured);
             self.length.last_proposed = BatchId { leader, number: self.length.batches };
@@ -70,6 +74,7 @@ impl StripeState {
             let placed = min_by_key(locator.placed, self.length, |length| length.batches);
             self.folded = max_by_key(placed, self.folded, |length| length.batches);
         }
+        self.prerequisites.forget_through(self.folded.batches);
         is_complete
     }
 }

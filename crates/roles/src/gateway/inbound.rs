@@ -107,6 +107,7 @@ impl Gateway {
                     self.on_reply(now, id, Ok(Logged::Passed(block)));
                 }
             }
+            (Peer::Hub { .. }, Message::LastBlock(block)) => self.on_sealed(block),
             (Peer::Hub { .. }, Message::Refused(ids, denial)) => {
                 ids.into_iter().for_each(|id| self.on_reply(now, id, Err(denial)));
             }
@@ -125,6 +126,9 @@ impl Gateway {
                     self.watchdog.on_decided(now, Some(stripe));
                 }
                 for AppendResult { correlation_id: id, result } in answers {
+                    if let Ok(WriteAck::Regional(block)) = result {
+                        self.on_sealed(block);
+                    }
                     self.on_reply(now, id, result.map(Logged::Written));
                 }
             }
@@ -164,6 +168,10 @@ impl Gateway {
             matches!(&task.stage, TaskStage::Waiting(Freshness::Passed(block)) if is_lost(block))
                 || task.bookmark.unmerged.iter().any(is_lost)
         });
+    }
+
+    fn on_sealed(&mut self, block: SealedBlock) {
+        self.has_update |= self.sealed.learn(block) && self.has_early_bookmark;
     }
 
     fn on_probe(&mut self, now: Instant, route: (Peer, Option<Lane>), sent: Instant) {

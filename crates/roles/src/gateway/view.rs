@@ -340,6 +340,12 @@ impl RegionState {
         self.hubs.iter().flatten().map(|report| &report.generations)
     }
 
+    pub(super) fn is_in_ended_generation(&self, block: SealedBlock) -> bool {
+        let has_moved_on = |last: SealedBlock| !last.shares_generation(block);
+        self.home_logs()
+            .any(|log| log.contains(block) && log.last(self.home).is_some_and(has_moved_on))
+    }
+
     /// Returns whether this is the first that any hub has said of these. The region may then have
     /// been restored, and its terms have gone back, so its leaders are forgotten.
     pub(super) fn enter_generation(&mut self, generations: &Generations) -> bool {
@@ -387,10 +393,12 @@ impl RegionState {
         if Bug::IgnoreBookmark.is_planted() {
             return Ok(false);
         }
-        let is_ahead = |block: &SealedBlock| {
-            block.origin == self.home && self.home_logs().any(|log| log.contains(*block))
+        // One hub must have them all: a silent one's last word may be of a branch that is lost.
+        let has_all = |log: &Generations| {
+            bookmark.unmerged.iter().all(|block| block.origin == self.home && log.contains(*block))
         };
-        Ok(bookmark.unmerged.iter().any(|block| !is_write || !is_ahead(block)))
+        let is_ordered = is_write && self.home_logs().any(has_all);
+        Ok(!bookmark.unmerged.is_empty() && !is_ordered)
     }
 }
 

@@ -1,7 +1,7 @@
 //! A task's first step: it waits until the region has all that its call refers to.
 
 use meridian_model::api::{Ack, At, Call, Code, Error};
-use meridian_model::{Date, Instant, Position, Transaction};
+use meridian_model::{Date, Instant, Position, SealedBlock, Transaction};
 use meridian_protocol::RegionHealth;
 use meridian_protocol::planted::Bug;
 use meridian_protocol::timing::HEARTBEAT;
@@ -81,6 +81,13 @@ impl Gateway {
             }
             return Ok(None);
         }
+        if task.call.ack().is_some()
+            && !task.bookmark.unmerged.iter().all(|it| self.was_sealed(*it))
+        {
+            self.sealed.want_news();
+            self.has_early_bookmark = true;
+            return Ok(None);
+        }
         match at {
             At::Exactly(position) | At::AtLeast(position) if !is_known => Err(Error::invalid(
                 format!("position {position} is in the future; the log ends at {known}"),
@@ -157,6 +164,10 @@ impl Gateway {
         named.try_fold(false, |lacks, position| {
             Ok((!self.view.has_position(position)? && position <= known) || lacks)
         })
+    }
+
+    fn was_sealed(&self, block: SealedBlock) -> bool {
+        self.sealed.has(block) || self.view.is_in_ended_generation(block)
     }
 
     fn ask_for_barrier(&mut self, now: Instant, task: &mut Task) {

@@ -9,10 +9,10 @@
 //! stripes, since every ack rests on a block. But the stripes may have shipped batches that no block
 //! names, and lost them. So those hubs too act as if cut off until the stripes have been compared.
 
-use meridian_model::{BatchNumber, Index, Instant, Peer};
+use meridian_model::{BatchNumber, Index, Instant, Peer, Stripe};
 use meridian_protocol::disk::TapeId;
 use meridian_protocol::planted::Bug;
-use meridian_protocol::{Effect, TapeOffer};
+use meridian_protocol::{Effect, StripeReport, TapeOffer};
 
 use super::{Hub, hubs};
 
@@ -48,6 +48,14 @@ impl Hub {
             sequencer.group.is_newer_than_boot(it.number.into())
                 && sequencer.generations().contains(it)
         })
+    }
+
+    /// Whether a stripe's disks are newer than the hubs', and hold a write that follows a lost block.
+    /// Nothing more of that stripe is then sealed, and the region must be rebuilt.
+    pub(super) fn lacks_prerequisite(&self, stripe: Stripe, report: &StripeReport) -> bool {
+        let (recent, history) = (&self.certifier.layout.generations, &self.certifier.history);
+        let is_folded = |block| recent.contains(block) || history.has_retired(block);
+        self.logs.sequencer.lacks_prerequisite(stripe, report, is_folded)
     }
 
     /// How far the blocks say that a stripe replica's own tape goes.

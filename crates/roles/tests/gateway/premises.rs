@@ -20,8 +20,8 @@ fn block(generation: u32, number: u64) -> SealedBlock {
     SealedBlock { origin: Origin::first(REGION), number: BlockNumber(number), sealer }
 }
 
-/// What a cut-off gateway sends for a write, once each hub in turn has said how its generations end.
-fn append(after: Option<SealedBlock>, hubs: &[&[SealedBlock]]) -> Message {
+/// A cut-off gateway, once each hub in turn has said how its generations end.
+fn gateway_with(unmerged: Vec<SealedBlock>, hubs: &[&[SealedBlock]]) -> TestGateway {
     let mut gateway = TestGateway::new(cluster(3, 3, 1));
     for (lane, blocks) in (0..).map(Lane).zip(hubs) {
         let mut generations = Generations::default();
@@ -33,8 +33,14 @@ fn append(after: Option<SealedBlock>, hubs: &[&[SealedBlock]]) -> Message {
         gateway.hear(hub, Message::Progress(progress(5, 7)));
         gateway.hear(hub, Message::RegionMetadata(metadata));
     }
-    let unmerged = after.into_iter().collect();
     gateway.bookmark = Some(Bookmark { unmerged, ..Bookmark::at(ClusterId(1), Position::ZERO) });
+    gateway
+}
+
+/// What it sends for a write.
+fn append(after: Option<SealedBlock>, hubs: &[&[SealedBlock]]) -> Message {
+    let mut gateway = gateway_with(after.into_iter().collect(), hubs);
+    after.into_iter().for_each(|block| gateway.hear(HUB, Message::LastBlock(block)));
     gateway.call(write("e", 1, Ack::Regional));
     let mut sent = gateway.tick().all.into_iter().map(|(_, message)| message);
     sent.find(|it| matches!(it, Message::Append { .. })).expect("it need not wait")
@@ -63,9 +69,19 @@ impl LoneStripe {
     }
 
     fn hear_hub(&mut self, to_boot: BootId, generation: Option<u32>) {
-        let (ping, tapes, readiness, expired, saves) = Default::default();
+        let (ping, lacks_prerequisite, tapes, readiness, expired, saves) = Default::default();
         let (to_boot, leads) = (Some(to_boot), true);
-        let said = Heartbeat { ping, to_boot, generation, leads, tapes, readiness, expired, saves };
+        let said = Heartbeat {
+            ping,
+            to_boot,
+            generation,
+            lacks_prerequisite,
+            leads,
+            tapes,
+            readiness,
+            expired,
+            saves,
+        };
         self.hear(HUB, said.into());
     }
 
@@ -123,4 +139,41 @@ fn a_hub_that_lags_in_an_ended_generation_holds_up_no_write() {
         stripe.hear_hub(BOOT, Some(NEW));
         assert_eq!(stripe.hear(ME, append(Some(block(OLD, 9)), &hubs)), (1, vec![]), "{hubs:?}");
     }
+}
+
+/// Runs it for a few beats. Returns how often it asked the first hub, and the blocks that it named.
+fn asked_and_named(gateway: &mut TestGateway) -> (usize, Vec<SealedBlock>) {
+    let (mut asked, mut named) = (0, Vec::new());
+    for _ in 0..30 {
+        gateway.wait(1);
+        for sent in gateway.tick().all {
+            match sent {
+                (HUB, Message::AskLastBlock) => asked += 1,
+                (_, Message::Append { follows, .. }) => named.extend(follows),
+                _ => {}
+            }
+        }
+    }
+    (asked, named)
+}
+
+#[test]
+fn a_write_names_its_bookmarks_block_only_once_that_is_known_to_be_sealed() {
+    let mut gateway = gateway_with(vec![block(OLD, 9)], &[&[block(OLD, 1)]]);
+    gateway.call(write("e", 1, Ack::Regional));
+    assert_eq!(asked_and_named(&mut gateway), (1, vec![]));
+    gateway.hear(HUB, Message::LastBlock(block(OLD, 8)));
+    assert_eq!(asked_and_named(&mut gateway), (1, vec![]));
+    gateway.hear(HUB, Message::LastBlock(block(OLD, 12)));
+    assert_eq!(asked_and_named(&mut gateway), (0, vec![block(OLD, 9)]));
+}
+
+/// The first hub has been silent since the region was put back to before the generation that it names.
+#[test]
+fn a_write_is_not_sent_if_its_bookmarks_blocks_are_on_two_branches() {
+    let (lost, kept) = (block(OLD, 9), block(NEW, 12));
+    let mut gateway = gateway_with(vec![lost, kept], &[&[lost], &[kept]]);
+    [lost, kept].into_iter().for_each(|block| gateway.hear(HUB, Message::LastBlock(block)));
+    gateway.call(write("e", 1, Ack::Regional));
+    assert_eq!(asked_and_named(&mut gateway), (0, vec![]));
 }

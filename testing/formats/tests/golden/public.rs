@@ -71,7 +71,7 @@ fn records(formats: &mut impl FormatRegistry) {
     let idempotency_key = IdempotencyKey { fingerprint, ..IdempotencyKey::new(id, 40) };
     let updates = vec![BatchedWrite { idempotency_key, entity, changes }];
     let batch = Batch { time: LogTime::from_micros(5), updates };
-    let packed = batch.pack(LogTime::from_micros(6), true, 7, Vec::new());
+    let packed = batch.pack(LogTime::from_micros(6), true, 7, Vec::new(), Vec::new());
     assert_eq!(Batch::unpack(&packed), codec::encode(&batch));
     formats.sample(Format::Records, "packed batch", &packed);
 

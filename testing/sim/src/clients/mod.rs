@@ -18,7 +18,9 @@ use std::time::Duration;
 
 pub(crate) use actions::Action;
 pub(crate) use data::{imported, set, transact};
-use meridian_model::api::{Call, CallRequest, CallResponse, Code, Error, IdempotencyKey, Reply};
+use meridian_model::api::{
+    Ack, Call, CallRequest, CallResponse, Code, Error, IdempotencyKey, Reply,
+};
 use meridian_model::{Bookmark, Peer, Position, Region, RequestId, Stamp};
 use meridian_roles::gateway::CallId;
 use meridian_roles::gateway::CallerId;
@@ -117,6 +119,17 @@ pub(crate) fn start(sim: &Sim, end: Duration) -> Vec<TaskHandle> {
         }
     }
     clients.into_iter().map(|client| sim.spawn(client.work_until(end))).collect()
+}
+
+/// Starts a client whose `regional` writes each carry the bookmark of the last, with no pause.
+pub(crate) fn write_in_turn(sim: &Sim, region: Region, end: Duration) -> TaskHandle {
+    let mut client = SimClient::new(sim, region, "in-turn");
+    sim.spawn(async move {
+        while client.sim.now() < end {
+            client.act(Action::Write(Ack::Regional)).await;
+            client.pause(Duration::from_millis(2)).await;
+        }
+    })
 }
 
 impl SimClient {
