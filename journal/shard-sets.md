@@ -38,6 +38,13 @@ A restore regroups archives with code of its own, which needs every source at ha
 | Resharding a restored cluster's archive marked all the restored history as forgotten. The replay's floor meant one thing to a key-value store, and another to an archive. | Trying it by hand. The simulator has no restores. | An archive is given only its donor's own floor. |
 | A third `index` command waited five minutes, since only two old indexes could linger. | A test of real processes. | Eight may. Only a small cluster builds that fast. |
 
+## Calls that waited in a shrink
+
+In two runs of `grow_and_shrink.py`, calls waited 1.2 and 2.2 s while machines were removed. The Rust client leaves a gateway that refuses for the next in its list, but then stays there for a second, so that a closed region is not flooded with connections.
+Machines that were added together are neighbours in that list, and were removed together, so each cost a second.
+
+A client that two gateways in a row refuse now asks at once for the list, which names all those that are leaving. Going round every gateway, as the Python client does, was not chosen: in a closed region each client would open a connection to all of them every second.
+
 ## Not built
 
 - Building is only of low priority. It is not paced by measured spare capacity, and is not given up if the disks fill.

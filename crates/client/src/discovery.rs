@@ -24,6 +24,8 @@ pub(crate) struct Discovery {
     /// `None` is soon.
     due: Option<Instant>,
     pending: Option<oneshot::Receiver<Option<Vec<RegionListing>>>>,
+    /// When it last asked out of turn.
+    hurried: Option<Instant>,
 }
 
 /// One region's gateways, each as `host:port`.
@@ -45,6 +47,15 @@ pub(crate) struct KnownRegion {
 impl Discovery {
     pub(crate) fn hasten(&mut self) {
         self.due = None;
+    }
+
+    /// Asks `gateway` at once, unless it has just done so.
+    pub(crate) fn ask_now(&mut self, gateway: &Arc<str>, access: &Access, known: usize) {
+        if self.hurried.is_none_or(|it| it.elapsed() >= SOON) {
+            let now = Some(Instant::now());
+            *self = Self { due: now, pending: None, hurried: now };
+            self.poll(gateway, access, known);
+        }
     }
 
     /// Returns an answer that has come, and asks `gateway` if that is due.

@@ -142,6 +142,9 @@ impl RegionRoutes {
                 if leave {
                     route.move_on();
                     route.refuge = Some((route.current, Instant::now()));
+                } else if has_another {
+                    // Two in a row have refused. Many may be leaving, and the list says which stay.
+                    route.discovery.ask_now(link.address(), &route.access, route.gateways.len());
                 }
                 leave
             }

@@ -187,6 +187,25 @@ async fn the_clients_of_a_gateway_that_stops_spread_over_the_others() {
     assert!(taken[1] >= 15 && taken[2] >= 15, "{taken:?}");
 }
 
+/// Left to itself, the client would not ask for the list again for a minute.
+#[tokio::test]
+async fn a_client_that_two_gateways_refuse_learns_at_once_which_are_leaving() {
+    let cluster = TestCluster::start().await;
+    let config = Config::for_cluster(&cluster.file, Region(0)).prefer(cluster.address(0));
+    let client = Client::new(config.home_only().timeout(LONG));
+    let began = Instant::now();
+    while cluster.state().listings == 0 {
+        assert!(began.elapsed() < LONG, "it never asked");
+        current(&cluster, &client).await;
+    }
+    [0, 1].into_iter().for_each(|gateway| cluster.dismiss(gateway));
+    cluster.set([0, 1], refusing(Code::Unavailable, 60_000));
+    let _ = client.write(update("e").set("n", 1)).await;
+    cluster.set([0, 1], GatewayBehaviour::Healthy);
+    let moves_on = async { while current(&cluster, &client).await != 2 {} };
+    tokio::time::timeout(LONG, moves_on).await.expect("it keeps to those that are leaving");
+}
+
 #[tokio::test]
 async fn overload_is_waited_out_at_the_gateway_that_refused() {
     let (cluster, client) = start().await;

@@ -12,11 +12,11 @@ mod stub;
 use std::net::SocketAddr;
 use std::ops::Range;
 use std::sync::atomic::{AtomicUsize, Ordering::SeqCst};
-use std::sync::{Arc, Mutex, MutexGuard};
+use std::sync::{Arc, Mutex, MutexGuard, Weak};
 use std::time::{Duration, Instant};
 
 use meridian_model::api::{Ack, At, Call, CallRequest, CallResponse, Code, Error, Reply};
-use meridian_model::cluster::ClusterFile;
+use meridian_model::cluster::{Change, ClusterFile};
 use meridian_model::query::ChangeEvent;
 use meridian_model::{Bookmark, Cluster, ClusterId, Position, Region, Selection, ValueRef};
 use meridian_server::front::{self, Authenticator, ClientPing, GatewayJob, Responder};
@@ -73,11 +73,36 @@ pub struct Interposer {
     pub held: Vec<HeldCall>,
     /// How many pings have come. Every session opens with one.
     pub pings: usize,
+    /// How many times a client has asked for the list of gateways.
+    pub listings: usize,
+    /// What that list is made from.
+    configuration: Arc<Cluster>,
     held_pings: Vec<(usize, ClientPing)>,
     behaviours: [GatewayBehaviour; GATEWAYS],
     node: TestNode,
     /// The calls that the node is running.
     running: Arc<AtomicUsize>,
+}
+
+struct TestGateway {
+    gateway: usize,
+    /// Weak, so that the node stops with the cluster, whatever connections are left.
+    interposer: Weak<Mutex<Interposer>>,
+}
+
+impl front::Service for TestGateway {
+    fn submit(&self, job: GatewayJob) {
+        if let Some(interposer) = self.interposer.upgrade() {
+            interposer.lock().unwrap().take(self.gateway, job);
+        }
+    }
+
+    fn latest_configuration(&self) -> Option<Arc<Cluster>> {
+        let interposer = self.interposer.upgrade()?;
+        let mut interposer = interposer.lock().unwrap();
+        interposer.listings += 1;
+        Some(Arc::clone(&interposer.configuration))
+    }
 }
 
 impl TestCluster {
@@ -98,17 +123,21 @@ impl TestCluster {
         let file = Arc::new(Cluster::new(file).unwrap());
         let node = TestNode::start(ID, "east", recipes);
         let (stamps, calls, held, pings, held_pings, behaviours, running) = Default::default();
-        let interposer =
-            Interposer { stamps, calls, held, pings, held_pings, behaviours, node, running };
+        let interposer = Interposer {
+            stamps,
+            calls,
+            held,
+            pings,
+            listings: 0,
+            configuration: Arc::clone(&file),
+            held_pings,
+            behaviours,
+            node,
+            running,
+        };
         let interposer = Arc::new(Mutex::new(interposer));
         let servers = listeners.into_iter().enumerate().map(|(gateway, listener)| {
-            // Weak, so that the node stops with the cluster, whatever connections are left.
-            let interposer = Arc::downgrade(&interposer);
-            let service = move |job| {
-                if let Some(interposer) = interposer.upgrade() {
-                    interposer.lock().unwrap().take(gateway, job);
-                }
-            };
+            let service = TestGateway { gateway, interposer: Arc::downgrade(&interposer) };
             let router = front::router(file.clone(), service, 256 << 20);
             let router = front::in_region(router, region(gateway));
             tokio::spawn(front::serve(listener, router, Authenticator::plain(""), usize::MAX))
@@ -126,6 +155,11 @@ impl TestCluster {
 
     pub fn set(&self, gateways: impl IntoIterator<Item = usize>, behaviour: GatewayBehaviour) {
         gateways.into_iter().for_each(|it| self.state().behaviours[it] = behaviour.clone());
+    }
+
+    /// Lists a gateway as leaving. It behaves as before.
+    pub fn dismiss(&self, gateway: usize) {
+        Arc::make_mut(&mut self.state().configuration).apply(&Change::Dismiss(gateway)).unwrap();
     }
 
     /// Closes a gateway's port and its connections.
