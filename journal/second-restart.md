@@ -36,7 +36,7 @@ When to suspend plays no part in this. [The model](../crates/replication/tests/m
 
 ## What it costs
 
-A cannot tell "B restarted" from "B went on with C, and was then put back". So one of the two pairs had to stop being a quorum: **a suspended C cannot stand in for A.**
+A cannot tell "B restarted" from "B went on with C, and was then put back". So one of the two pairs had to stop being a quorum: **a suspended C cannot take A's place.**
 That costs nothing if C has restarted, since it could not before either. So C is suspended only when it is presumed dead:
 
 | sign | wait |
@@ -62,6 +62,37 @@ Three neighbouring stories could be told apart, and are closed. Each has a test 
 | A is down for the word, and is then registered before C. | It is newer than the sponsor's registration too. The leader renews it with each. |
 | The clone's host knows that its disk is a copy. | Such a disk has no sponsor. |
 
+## Taking in a successor
+
+Logging C's registration ends the sponsorship, and fences off C's other disks. If B restarts just then, only all three can commit it. A C that has merely restarted counts as the third. An empty or superseded one did not, and
+[the group stopped](bugs/restart-as-a-successor-registers.md). Two more rules give it that weight first:
+
+4. A leader suspends an empty or superseded member, and registers it only once it **stands in**.
+5. C stands in once it has synced that suspension and knows that it has committed. It then counts as an old disk that last ran at that record. If it is empty it never campaigns, and it votes whatever the candidate's log.
+
+**Why that is safe.** C counts only in a quorum of all three. At most one of A and B has forgotten anything, so it is enough that every earlier quorum has both, or has a C that remembers.
+
+- Every quorum from the suspension until the next committed registration of C has both A and B. Earlier ones are covered by the suspension's own.
+- That registration is in both their logs. The one that remembers accepts no leader without it, and whoever has it counts only the disk that it names.
+- If that disk is this one and is still empty, it has never counted in a quorum of two; or it is an old copy, and then A and B both remember. Either way its own log need not weigh in its vote.
+
+The old objection to counting an empty disk was a replaced machine that is emptied while its successor is out of reach. That machine gets a committed suspension only from both survivors, and the successor then counts in no quorum of two.
+
+The model has both rules. In its four searches with suspensions any emptied replica may now stand in, which adds 3 to 15% to the counts above, and none finds a violation.
+A fifth starts just after a machine has been replaced and emptied, and allows an election, two records and a bad disk: 2,831,303 states, with no violation. If a suspension need not have committed, the log forks.
+Started from the bootstrap, that search was stopped after 28 minutes of processor time, with nothing found.
+
+| option | why not |
+|---|---|
+| A goes on sponsoring until it knows that the registration has committed. | B can know first, go on with C, and be put back. The model loses a record. |
+| A withdraws a registration that only it holds. | It cannot know that: B may have acked it and forgotten. |
+| Count an empty C once it has acked its registration. | The leader may fall before C has the record, and an empty C elects nobody. |
+| Make C an ordinary unregistered replica. | It could lead or be vouched for while it lacks the other regions' batches, and every move would show as a restored disk. |
+
+The first version let a stand-in refuse a shorter log. A test that restarts each set of members at each of 40 steps found the hang: a leader sends ahead of its own disk, so after a blackout only C had the last record, and C does not campaign.
+
+It costs one more commit before an empty member is registered, unless it was suspended already, as in a move or a repair.
+
 ## Options
 
 | option | why not |
@@ -76,7 +107,7 @@ The merger of several regions has no suspensions, since the other regions regist
 
 ## What is left
 
-Both survivors restarting together still wait. So does one that restarts within a minute of a machine's silent death, or within a failure timeout of C's registration being proposed.
+Both survivors restarting together still wait. So does one that restarts within a minute of a machine's silent death.
 
 On a machine with thirty runnable threads to a core, a killed member was not suspended within six seconds. Probably the links kept failing: a closed connection counts only if its link was working, and only for two seconds unless the survivors reach each other.
 

@@ -11,8 +11,15 @@
 
 That record also ends west-3's [sponsorship](../second-restart.md) of west-2. The group then has one member that counts, and can commit no registration. The move stays queued, and the new node's stores stay `refilling`.
 
-## Not fixed yet
+## The fix
 
-`status` asked for `meridian vouch`, and that ended the wait within seconds. A fix must let the record commit or be withdrawn: either keep the successor once it has acked its registration, or let the sponsor drop a registration that only it can hold.
+A first step narrowed the window from a failure timeout to one commit: a leader registers a successor only if it has heard the survivor since it last heard the successor.
 
-A leader now registers a successor only if it has heard the survivor since it last heard the successor. That narrows the window from a failure timeout to one commit. Stories of the real group cover that, the rest of the window, and the remedy.
+Now the successor [stands in](../second-restart.md#taking-in-a-successor) before its registration is proposed, so the three together are a quorum. A steward does not give back the role of one that stands in, unless a survivor has lost its vote or is dead.
+The first 600 simulator seeds found that exception (400030207), and an old disk whose `status` said that it stood in though the others had fenced it off (480030192).
+
+The same hang had two more ways in, which are closed with it: a survivor's restart while a registered stripe replica waited for the other regions' batches, and the registration of a superseded disk.
+
+## Tests
+
+In `crates/replication/tests/replicas/suspended.rs`: `a_survivor_restarts_while_a_successors_registration_is_in_flight`, and `any_members_restart_at_any_step_of_a_successors_joining`.

@@ -100,6 +100,7 @@ fn status(cluster: &Cluster, index: usize, count: u64) -> NodeStatus {
     let group = GroupStatus {
         suspended: None,
         sponsored: None,
+        stands_in: false,
         boot: BootId(1),
         epoch: Epoch::default(),
         replica_state: ReplicaState::Registered,

@@ -29,6 +29,8 @@ pub struct GroupStatus {
     pub suspended: Option<Peer>,
     /// A member that counts in full beside this one, even after a restart.
     pub sponsored: Option<Peer>,
+    /// It is empty, but has come far enough to make a quorum with both other members.
+    pub stands_in: bool,
     /// It has obeyed [`crate::AdminCommand::Abandon`] for this epoch.
     pub abandoned: bool,
     /// It lacks records of its group that another region has copied, or that a block names, and

@@ -25,6 +25,7 @@ fn status(peer: Peer, epoch: Epoch, leader: Peer) -> Option<(Peer, Status)> {
     let group = |leader| GroupStatus {
         suspended: None,
         sponsored: None,
+        stands_in: false,
         boot: BootId(1),
         epoch,
         replica_state,

@@ -5,7 +5,7 @@ use std::collections::BTreeSet;
 
 use meridian_model::{Cluster, Peer, Region};
 use meridian_protocol::RegionHealth;
-use meridian_protocol::ReplicaState::{Empty, Registered, Unregistered, Vouched};
+use meridian_protocol::ReplicaState::{Empty, Registered, Restored, Unregistered, Vouched};
 use meridian_protocol::rebuild::StatusSnapshot;
 use meridian_protocol::status::{GroupStatus, Status};
 
@@ -50,6 +50,7 @@ fn needed<'a>(
     let members = Vec::from_iter(members);
     let answers = || members.iter().filter_map(|peer| status(*peer));
     let state = |peer| match status(peer).map_or(Empty, |it| it.replica_state) {
+        Empty if status(peer).is_some_and(|it| it.stands_in) => Restored,
         Unregistered if answers().any(|it| it.sponsored == Some(peer)) => Vouched,
         Registered | Vouched if answers().any(|it| it.suspended == Some(peer)) => Unregistered,
         state => state,

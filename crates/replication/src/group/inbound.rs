@@ -48,12 +48,18 @@ impl RaftGroup {
             self.timer.hear_leader(now);
         }
         let empty = self.replica_state == ReplicaState::Empty;
+        // It never campaigns, so a record that only it holds must not stop the others from winning.
+        if matches!(message.msg_type, MsgRequestVote | MsgRequestPreVote) && self.stands_in() {
+            let end = LogEnd::of(&message).max(self.node.log_end());
+            (message.log_term, message.index) = (end.term, end.index);
+        }
         // An empty replica answers no candidate, so the group's first leader has yet to hear of it.
         let is_founding = empty && raft.to_boot.is_none() && self.node.last_index() == 0;
         match message.msg_type {
             // The campaign may be older than this boot, which may have voted in it and forgotten.
             MsgRequestVote if self.replica_state != ReplicaState::Registered && !for_this_boot => {}
-            MsgRequestVote | MsgRequestPreVote | MsgTimeoutNow if empty => {}
+            MsgRequestVote | MsgRequestPreVote if empty && !self.stands_in() => {}
+            MsgTimeoutNow if empty => {}
             // A group that is put back whole uses its terms again, so only the boot tells its own
             // records and acks from the lost branch's. The sender learns this one from a heartbeat.
             MsgAppend | MsgSnapshot | MsgAppendResponse if !for_this_boot && !is_founding => {}

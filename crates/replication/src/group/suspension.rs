@@ -13,14 +13,22 @@
 //! replica sponsors only by a suspension that is newer than any word which it has been given, or may
 //! have missed while it was down. The leader renews the suspension of a member that is still away.
 //!
-//! The price is that the third cannot stand in for a survivor until both have taken it back. That is
+//! A registration of the third ends the sponsorship as soon as it is logged. If a survivor restarts just
+//! then, it takes all three to commit, so the third must count for something by then:
+//!
+//! 4. A member whose disk is empty or superseded is suspended before it is registered.
+//! 5. Once it holds that committed record it **stands in**: it counts as an old disk does, one that last
+//!    ran at that record. By 2, nothing has been decided since that the survivors do not both know of,
+//!    unless a later registration is in both their logs. That fences off every disk but the one it names.
+//!
+//! The price is that the third cannot take a survivor's place until both have taken it back. That is
 //! so after any restart, so only a member that is presumed dead is suspended. A wrong presumption
 //! costs only progress. `journal/second-restart.md` has the whole argument.
 
 use std::time::Duration;
 
 use meridian_model::{Index, Instant, Lane, Peer};
-use meridian_protocol::ReplicaState::{self, Empty, Registered, Unregistered, Vouched};
+use meridian_protocol::ReplicaState::{self, Empty, Registered, Restored, Unregistered, Vouched};
 use meridian_protocol::timing::{FAILURE_TIMEOUT, HEARTBEAT};
 
 use super::registrations::Suspension;
@@ -91,6 +99,24 @@ impl RaftGroup {
         (may_sponsor && !self.members[other].has_new_disk).then_some(other)
     }
 
+    /// The last committed suspension, if that is of this replica and is on its disk.
+    pub(super) fn own_suspension(&self) -> Option<Index> {
+        let last = self.registrations().committed_suspension()?;
+        let is_held = last.index <= self.committed.min(self.tape().synced());
+        (last.member() == self.me && is_held).then_some(last.index)
+    }
+
+    /// Whether this replica votes and acks though it is empty. It has been in no quorum without both
+    /// others, so they hold whatever it helped to commit, and it may vote for a shorter log than its own.
+    pub(super) fn stands_in(&self) -> bool {
+        let is_fenced = || {
+            let claim = self.disk_claim();
+            self.weigh(self.me, Some(self.config.boot), Restored, self.incarnation, claim.as_ref())
+                != Restored
+        };
+        self.replica_state == Empty && self.own_suspension().is_some() && !is_fenced()
+    }
+
     /// What a vote or an ack counts for here, if its member was in this state.
     pub(super) fn counted_as(&self, member: usize, state: ReplicaState) -> ReplicaState {
         match state {
@@ -134,18 +160,27 @@ impl RaftGroup {
         }
     }
 
-    pub(super) fn propose_suspension(&mut self, now: Instant) {
+    /// Only a group of three in one region does.
+    pub(super) fn has_suspensions(&self) -> bool {
         let home = self.config.me.region();
-        let is_three_at_home =
-            self.members.len() == 3 && self.members.iter().all(|it| it.peer.region() == home);
-        if is_three_at_home
-            && self.is_leader()
+        self.members.len() == 3 && self.members.iter().all(|it| it.peer.region() == home)
+    }
+
+    pub(super) fn suspend_the_dead(&mut self, now: Instant) {
+        if self.has_suspensions()
             && let Some(dead) = self.members.iter().position(|it| it.is_presumed_dead(now))
+        {
+            self.propose_suspension(now, dead);
+        }
+    }
+
+    pub(super) fn propose_suspension(&mut self, now: Instant, member: usize) {
+        if self.is_leader()
             && !self.is_transferring()
             && self.suspension().is_none()
             && self.could_commit(|it| now - it.heard_at <= FAILURE_TIMEOUT)
         {
-            let _ = self.node.propose(Suspension::context(dead), Vec::new());
+            let _ = self.node.propose(Suspension::context(member), Vec::new());
         }
     }
 

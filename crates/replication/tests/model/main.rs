@@ -56,7 +56,10 @@ fn search(
     let rules = Rules::new(bounds, without);
     let mut search =
         ModelSearch { rules, sought, seen: UnorderedMap::default(), history: Vec::new() };
-    let found = search.visit(ModelState::bootstrapped()).err();
+    let start = bounds.opening.iter().fold(ModelState::bootstrapped(), |state, (who, step)| {
+        search.rules.after(state, *who, *step).expect("each step changes something")
+    });
+    let found = search.visit(start).err();
     let states = search.seen.len();
     println!("{bounds:?} without {without:?}: {states} states, {found:?} {:?}", search.history);
     found.map(|violation| (violation, search.history))
@@ -87,6 +90,7 @@ const THREE: Bounds = Bounds {
     revival: false,
     vouching: false,
     suspension: false,
+    opening: &[],
 };
 /// Among three, a registration needs everybody else. Among five, a stale leader can go unaware of
 /// one.
@@ -164,6 +168,24 @@ fn three_with_a_suspended_member_that_returns() {
 fn three_with_a_suspension_and_a_replaced_machine_that_runs_on() {
     let bounds = Bounds { elections: 1, terms: 2, bad_disks: 2, replacement: true, ..THREE };
     check(Bounds { suspension: true, ..bounds }, &[(NoCloneBesideSuspension, Lost)]);
+}
+
+#[test]
+fn three_with_a_replaced_machine_that_stands_in_beside_a_bad_disk() {
+    use ModelStep::*;
+    const TAKE: ModelStep = Take { campaign: 0, index: 1 };
+    let opening = &[
+        (2, Replace { is_clone: false }),
+        (0, ProposeRegistration),
+        (0, TAKE),
+        (1, TAKE),
+        (2, TAKE),
+        (2, ClaimRegistration),
+        (state::GHOST, Wipe),
+    ];
+    let bounds = Bounds { elections: 1, terms: 2, bad_disks: 2, records: 3, opening, ..THREE };
+    let bounds = Bounds { replacement: true, revival: true, suspension: true, ..bounds };
+    check(bounds, &[(CommittedStandIn, Forked)]);
 }
 
 #[test]

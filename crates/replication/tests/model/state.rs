@@ -88,6 +88,8 @@ pub(crate) struct ModelReplica {
     pub lacks_data: bool,
     pub has_not_joined: bool,
     pub is_copy: bool,
+    /// The index of the suspension by which it stands in, or zero.
+    pub stands_in_by: u8,
     // In its memory.
     /// When it started, until it is registered.
     pub boot: Option<ModelTime>,
@@ -116,6 +118,7 @@ impl ModelReplica {
     pub(crate) fn replica_state(&self) -> ReplicaState {
         match self.boot {
             None => Registered,
+            Some(_) if self.has_not_joined && self.stands_in_by > 0 => Restored,
             Some(_) if self.has_not_joined => Empty,
             Some(_) if self.is_vouched => Vouched,
             Some(_) if self.is_copy => Restored,
@@ -197,6 +200,11 @@ impl ModelState {
 
     pub(crate) fn is_registration(&self, log: ModelLog, index: u8) -> bool {
         self.registrations >> log.serial(index) & 1 == 1
+    }
+
+    /// Whether that record ends a suspension of the ghost's member.
+    pub(crate) fn is_return(&self, log: ModelLog, index: u8) -> bool {
+        self.replicas.iter().any(|it| it.is_successor && it.returns >> log.serial(index) & 1 == 1)
     }
 
     pub(crate) fn winners(&self) -> impl Iterator<Item = (usize, &Campaign)> + Clone {

@@ -3,7 +3,7 @@
 use meridian_protocol::ReplicaState::{self, Registered, Unregistered, Vouched};
 
 use crate::state::{GHOST, ModelLog, ModelReplica, ModelState};
-use crate::vocabulary::ModelStep::{self, ProposeReturn, ProposeSuspension};
+use crate::vocabulary::ModelStep::{self, ProposeReturn, ProposeSuspension, StandIn};
 use crate::vocabulary::Safeguard::*;
 use crate::world::Rules;
 
@@ -51,6 +51,20 @@ impl Rules {
             }
             None => {}
         }
+    }
+
+    /// Any other replica that has restarted is never superseded here, and so has no need to.
+    pub(crate) fn stand_in(&self, state: &ModelState, who: usize) -> Option<ModelStep> {
+        let me = &state.replicas[who];
+        let member =
+            if who == GHOST { state.replicas.iter().find(|it| it.is_successor)? } else { me };
+        let is_committed =
+            |index| state.committed().any(|(_, it)| it.starts_with(me.log.through(index)));
+        let index = (me.stands_in_by + 1..=me.log.len()).rfind(|index| {
+            member.suspensions >> me.log.serial(*index) & 1 == 1
+                && (is_committed(*index) || self.lacks(CommittedStandIn))
+        })?;
+        (me.boot.is_some() && (me.has_not_joined || me.is_ghost)).then_some(StandIn { index })
     }
 
     pub(crate) fn may_clone(&self, state: &ModelState) -> bool {

@@ -27,6 +27,8 @@ pub(crate) struct Bounds {
     pub vouching: bool,
     /// Whether a leader may suspend any other member, dead or not.
     pub suspension: bool,
+    /// Every history begins with these steps, which count against the bounds.
+    pub opening: &'static [(usize, ModelStep)],
 }
 
 impl Bounds {
@@ -80,6 +82,8 @@ pub(crate) enum Safeguard {
     CommittedSuspension,
     /// A sponsor's log has no later registration of the suspended member, even an uncommitted one.
     ReturnEndsSponsorship,
+    /// An empty replica stands in only by a suspension that has committed.
+    CommittedStandIn,
     /// A clone is not started beside its running original while a member is suspended. This one is
     /// the fault model's: the clone is a bad disk, and a silent member is a second.
     NoCloneBesideSuspension,
@@ -129,6 +133,10 @@ pub(crate) enum ModelStep {
         index: u8,
     },
     ClaimRegistration,
+    /// An empty or superseded replica takes the suspension of itself at `index` for its last incarnation.
+    StandIn {
+        index: u8,
+    },
     SayEmpty {
         campaign: usize,
     },

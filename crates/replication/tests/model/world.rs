@@ -66,6 +66,7 @@ impl Rules {
             self.elections(state, who, &mut steps);
             self.appends(state, who, &mut steps);
             self.recoveries(state, me, &mut steps);
+            steps.extend(self.stand_in(state, who));
             self.faults(state, who, &mut steps);
             for step in steps.drain(..) {
                 if let (Win, _) | (ClaimRegistration, Unregistered | Restored | Vouched) =
@@ -98,7 +99,9 @@ impl Rules {
             let may_repeat = |vote| self.lacks(NoRepeatVote) && by_same(vote);
             let is_free = term > me.term || (term == me.term && me.vote.is_none_or(may_repeat));
             let is_fresh = me.is_older_than(at) || self.lacks(FreshVote);
-            if is_free && is_fresh && me.runs != Some(at as u8) && log.rank() >= me.log.rank() {
+            let has_my_log =
+                log.rank() >= me.log.rank() || (me.has_not_joined && me.stands_in_by > 0);
+            if is_free && is_fresh && me.runs != Some(at as u8) && has_my_log {
                 steps.push(Vote { campaign: at });
             }
             let cast = |voter: usize| match state.replicas[voter].votes[at].weight(0) {
@@ -246,6 +249,7 @@ impl Rules {
             }
             AckUnsynced { campaign, index } => self.acknowledge(&state, &mut me, campaign, index),
             ClaimRegistration => self.register(&mut me),
+            StandIn { index } => me.stands_in_by = index,
             SayEmpty { campaign } => state.campaigns[campaign].saw_empty = true,
             Replace { is_clone } => {
                 state.replicas[GHOST] = ModelReplica { is_ghost: true, ..me };
@@ -295,7 +299,7 @@ impl Rules {
         }
         state.bad_disks += 1;
         (me.term, me.vote, me.log, me.is_bad) = (1, None, ModelLog::default(), true);
-        me.has_not_joined = matches!(fault, Wipe);
+        (me.has_not_joined, me.stands_in_by) = (matches!(fault, Wipe), 0);
     }
 
     fn start_campaign(&self, state: &mut ModelState, me: &mut ModelReplica, term: u8) {
@@ -331,7 +335,7 @@ impl Rules {
 
     fn register(&self, me: &mut ModelReplica) {
         (me.boot, me.is_bad, me.is_copy) = (None, false, false);
-        (me.has_not_joined, me.is_vouched) = (false, false);
+        (me.has_not_joined, me.is_vouched, me.stands_in_by) = (false, false, 0);
         let promoted = match self.without {
             Some(VoteKeepsReplicaState) => &mut me.votes[..],
             Some(AckKeepsReplicaState) => &mut me.acks[..],
@@ -396,8 +400,12 @@ impl Rules {
         replica: &ModelReplica,
         log: ModelLog,
     ) -> ReplicaState {
-        let is_retired =
-            replica.is_ghost && (1..=log.len()).any(|at| state.is_registration(log, at));
+        let names_successor = |at| state.is_registration(log, at) || state.is_return(log, at);
+        let is_retired = replica.is_ghost
+            && match replica.stands_in_by {
+                0 => (1..=log.len()).any(|at| state.is_registration(log, at)),
+                by => (by + 1..=log.len()).any(names_successor),
+            };
         let safeguard = if replica.boot.is_some() { MissedBoot } else { Supersede };
         if is_retired && !self.lacks(safeguard) { Empty } else { self.weight(replica) }
     }

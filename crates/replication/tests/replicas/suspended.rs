@@ -1,8 +1,9 @@
 //! One of three replicas is dead, and another restarts. See `journal/second-restart.md`.
 
-use meridian_protocol::ReplicaState::Unregistered;
+use meridian_protocol::ReplicaState::{Empty, Superseded, Unregistered};
 use raft::eraftpb::MessageType::MsgAppendResponse;
 
+use crate::disk::TestImage;
 use crate::harness::{ALL, GroupHarness, peer};
 use crate::old_disks::led_by_the_first;
 
@@ -242,11 +243,84 @@ fn restart_as_a_successor_registers() -> GroupHarness {
     rig
 }
 
-// Known issue: restart-as-a-successor-registers.
 #[test]
-#[should_panic(expected = "the group waits")]
 fn a_survivor_restarts_while_a_successors_registration_is_in_flight() {
     assert!(restart_as_a_successor_registers().registers(2, ALL), "the group waits");
+}
+
+/// Some members restart, so many steps after the third has started from an empty or a superseded disk.
+/// If it does not stand in yet, it gives way to its former disk, as a steward would have it.
+fn goes_on_after_restarts(is_superseded: bool, is_suspended: bool, steps: usize, who: &[usize]) {
+    let mut rig = led_by_the_first(3);
+    let old = rig.backup(2);
+    rig.restart(2);
+    assert!(rig.registers(2, ALL));
+    rig.propose(0, "acked", ALL);
+    let former = rig.backup(2);
+    if is_suspended {
+        suspend_the_third(&mut rig);
+    }
+    rig.restore(2, if is_superseded { old } else { TestImage::default() });
+    (0..steps).for_each(|_| rig.step(ALL));
+    who.iter().for_each(|member| rig.restart(*member));
+    rig.only_candidate = ALL.len();
+    (0..200).for_each(|_| rig.step(ALL));
+    let third = rig.replicas[2].group.status();
+    if matches!(third.replica_state, Empty | Superseded) && !third.stands_in {
+        rig.restore(2, former);
+    }
+    let story = format!("{is_superseded} {is_suspended} {steps} {who:?}");
+    assert!(ALL.iter().all(|member| rig.registers(*member, ALL)), "{story}");
+    assert_eq!(rig.records(2), ["acked"], "{story}");
+}
+
+#[test]
+fn any_members_restart_at_any_step_of_a_successors_joining() {
+    for who in [&[0][..], &[1], &[0, 1], &[0, 2], &[1, 2], ALL] {
+        for steps in 0..40 {
+            for is_suspended in [false, true] {
+                goes_on_after_restarts(false, is_suspended, steps, who);
+                goes_on_after_restarts(true, is_suspended, steps, who);
+            }
+        }
+    }
+}
+
+#[test]
+fn a_survivor_restarts_while_a_registered_successor_is_being_backfilled() {
+    let mut rig = led_by_the_first(3);
+    rig.wipe(2);
+    rig.replicas[2].group.set_backfilled(false);
+    assert!(rig.reaches(ALL, |rig| rig.replicas[2].group.has_registration()));
+    rig.restart(0);
+    assert!(rig.elects(1, ALL) && rig.registers(0, ALL));
+    assert_eq!(rig.replica_state(2), Empty);
+}
+
+#[test]
+fn one_that_stands_in_makes_no_quorum_of_two() {
+    let mut rig = restart_as_a_successor_registers();
+    assert!(rig.replicas[2].group.status().stands_in);
+    rig.propose(0, "doubtful", &[0, 2]);
+    assert!(rig.records(0).is_empty());
+    rig.vouch(&[1, 2]);
+    assert!(!rig.elects(1, &[1, 2]));
+}
+
+/// The first machine's disk has the suspension, and not the registration of the second that ended it.
+#[test]
+fn a_machine_that_stood_in_does_not_once_another_has_been_registered() {
+    let mut rig = led_by_the_first(3);
+    suspend_the_third(&mut rig);
+    rig.wipe(2);
+    assert!(rig.reaches(ALL, |rig| rig.replicas[2].group.status().stands_in));
+    let first = rig.replace(2, TestImage::default().copied());
+    assert!(rig.registers(2, ALL));
+    commit_with_the_third_and_forget(&mut rig);
+    rig.reroute(2, first);
+    rig.only_candidate = ALL.len();
+    assert!(!rig.registers(1, ALL));
+    assert!(!rig.replicas[2].group.status().stands_in, "status must ask for a word");
 }
 
 #[test]
