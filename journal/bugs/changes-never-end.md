@@ -25,11 +25,19 @@ If the drain's end was already on the merger's tape, it may still commit. The su
 
 Before, 22 of 2,600 fresh seeds hung. Those and the two above now pass, though the change redraws runs. One, 400010289, had another cause, which was not traced: a stream shard had no donor.
 
-## What is left
+## Two more causes
 
 With the fix, 2 of 2,300 fresh seeds hung.
 
 **400020199 is fixed.** In a cluster of one region, an archive's only copy was destroyed while its filled successor was without power. The steward gave that move up, and began another that had no donor. The last copy lay unused in the successor's folder.
-A move now waits for a filled successor that may be the only copy, unless the old holder answers or an operator removes the successor's machine.
+A move now waits for a filled successor that may be the only copy, unless an operator removes the successor's machine.
+An independent review found two more ways to drop such a move: in `handing over` with both holders silent, and after a give-back to an old holder whose disk was empty. It is now kept unless the old holder reports that it has the data.
 
-**480020598 is open, and not traced.** A blackout comes while a stripe's successor joins, soon after another member's bad disk. The merger's leaders then commit nothing.
+**480020598 is fixed.** The steward proposed the end of a stripe replica's drain. Another member then lost its disk, and a blackout came. The proposal committed after that, and a second blackout followed.
+The stripe had one replica with data, so its region's hubs could take no fold, and the merger needed every region. Only a drain is lifted without the log, and this move was `joining`.
+
+That is two bad disks, and the group needs an operator's word in any case. So `vouch` now recalls any joining replica that has no vote, if the log has committed nothing since a blackout.
+The change redraws that seed, so a story of its own keeps the case.
+
+Lifting such moves with no operator was rejected. Every steward must derive the same configuration from a version, so it would give back all joining replicas, including those whose successors have fenced off the old disk.
+A cut-off region and one restart would then stop a sound group.

@@ -6,9 +6,9 @@ use anyhow::{Context, Result, bail, ensure};
 use futures_util::StreamExt;
 use futures_util::stream::FuturesUnordered;
 use meridian_model::cluster::{Amendment, Change, RoleName, Version};
-use meridian_model::{Cluster, Timeline};
+use meridian_model::{Cluster, Region, Timeline};
 use meridian_server::{AMENDMENT_PATH, CONFIGURATION_PATH, RECALL_PATH};
-use meridian_steward::stranded_hub;
+use meridian_steward::stranded_replica;
 use tokio::time::{Instant, sleep, timeout_at};
 
 use crate::http::{self, HttpEndpoint};
@@ -80,11 +80,14 @@ pub async fn amend(
     }
 }
 
-/// Recalls a [`stranded_hub`], if there is one and its old node answers. Returns the status after that.
-pub async fn recall_stranded_hub(polled: ClusterStatus) -> Result<ClusterStatus> {
+/// Recalls a [`stranded_replica`], if there is one and its old node answers. Returns the status after that.
+pub async fn recall_stranded_replica(
+    polled: ClusterStatus,
+    region: Region,
+) -> Result<ClusterStatus> {
     let cluster = &polled.cluster;
-    let stranded =
-        stranded_hub(cluster, &polled.roles().collect()).and_then(|it| cluster.move_of(it));
+    let stranded = stranded_replica(cluster, &polled.roles().collect(), region)
+        .and_then(|it| cluster.move_of(it));
     let Some(it) = stranded.filter(|it| polled.nodes[it.from].is_ok()) else { return Ok(polled) };
     let old_node = HttpEndpoint::of(cluster, &cluster.nodes()[it.from]);
     http::post::<()>(old_node, RECALL_PATH, &(cluster.version(), it.role), FETCH_TIMEOUT).await?;

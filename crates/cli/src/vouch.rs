@@ -12,7 +12,8 @@ use crate::context::{Exit, GlobalArgs};
 #[command(
     after_help = "Run this when `meridian status` says to. First stop any node of the region that was \
 put back to a snapshot or a backup, or whose successor may still exist: otherwise acked writes and \
-verdicts could be lost. It holds for each node until that next restarts. See \
+verdicts could be lost. It holds for each node until that next restarts. If the log has stopped \
+for want of a replica that is moving, that is first given back to its old node. See \
 docs/operations/runbook.md."
 )]
 pub(crate) struct VouchArgs {
@@ -24,7 +25,9 @@ pub(crate) async fn run(context: &GlobalArgs, args: VouchArgs) -> Result<Exit> {
     let Some(region) = cluster.region_named(&name) else {
         return Ok(context.usage_error(&format!("the cluster has no region called {name:?}")));
     };
-    let polled = meridian_admin::recall_stranded_hub(ClusterStatus::take(&cluster).await).await?;
+    let polled =
+        meridian_admin::recall_stranded_replica(ClusterStatus::take(&cluster).await, region)
+            .await?;
     let replicas = meridian_admin::vouch(&polled, region).await?;
     let text = format!(
         "{replicas} replicas of {name} have been told that their disks are intact. `meridian status` shows whether anything still waits."

@@ -22,7 +22,7 @@ use std::time::Duration;
 
 pub use agent::{Agent, AgentEffect, NodeMessage};
 pub use placement::Placement;
-pub use recall::{recall, stranded_hub};
+pub use recall::{recall, stranded_replica};
 pub use report::{DiskUse, NodeReport, RoleReport};
 pub use steward::Impasse;
 pub use upgrade::{NodeEditions, Upgrade, UpgradePhase, UpgradeStep};

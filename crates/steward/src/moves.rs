@@ -6,7 +6,7 @@
 use std::time::Duration;
 
 use meridian_model::cluster::{Membership, Move, Stage, Version};
-use meridian_model::{Cluster, FoldNumber, Index, Instant, Peer};
+use meridian_model::{Cluster, FoldNumber, Index, Instant, Peer, StoreKind};
 use meridian_protocol::planted::Bug;
 
 use crate::census::Census;
@@ -87,12 +87,12 @@ impl StageWatch {
         let is_unwanted = cluster.membership(it.to) != Membership::Member
             || (it.is_repair && can_go_back && cluster.membership(it.from) == Membership::Member);
         let is_now_a_repair = !it.has_begun() && !it.is_repair && at.is_dead(it.from);
-        let is_awaited = !is_unwanted && !can_go_back && self.has_filled_the_only_heir(cluster);
+        let is_awaited = !is_unwanted && self.may_have_the_last_copy(at);
         if (at.is_dead(it.to) && !is_awaited) || (is_unwanted && !it.has_begun()) {
             return Decision::Abandon;
         } else if is_now_a_repair
             || (it.has_begun()
-                && (can_go_back || it.stage == Stage::HandingOver)
+                && (can_go_back || (it.stage == Stage::HandingOver && !is_awaited))
                 && self.is_held_up(at))
         {
             return Decision::Retry;
@@ -111,12 +111,15 @@ impl StageWatch {
         }
     }
 
-    /// If so, and the old holder never returns, a third could be filled from nowhere else.
-    fn has_filled_the_only_heir(&self, cluster: &Cluster) -> bool {
+    /// Whether the new node may have all that is left of a shard. An earlier try may have filled it, so
+    /// the stage matters only for the kinds that can be replayed from the archive.
+    fn may_have_the_last_copy(&self, at: Situation<'_>) -> bool {
         let Move { role, successor, stage, .. } = self.subject;
-        matches!(successor, Some(Peer::Store { .. }))
-            && stage != Stage::Joining
-            && cluster.siblings(role).iter().all(|copy| Some(*copy) == successor)
+        let Peer::Store { kind, .. } = role else { return false };
+        let is_filled = matches!(stage, Stage::HandingOver | Stage::Draining);
+        (is_filled || matches!(kind, StoreKind::Archive | StoreKind::Stream))
+            && !at.census.is_refilled(at.cluster, role)
+            && at.cluster.siblings(role).iter().all(|copy| Some(*copy) == successor)
     }
 
     /// The other replicas of its regional group. A store or a gateway has none.
@@ -137,8 +140,15 @@ impl StageWatch {
     fn is_held_up(&self, at: Situation<'_>) -> bool {
         let Move { role, to, stage, .. } = self.subject;
         // A survivor that has restarted has no quorum without the old holder, until the new one counts.
-        let lacks_a_voter =
-            stage != Stage::Joining || self.role(at, role).is_some_and(|it| it.is_empty);
+        // One that only stands in needs both survivors, but may have fenced off the old holder. So it is
+        // kept for as long as both may yet vote.
+        let is_lost = |peer| {
+            self.role(at, peer).is_some_and(|it| it.lacks_a_vote)
+                || at.cluster.host(peer).is_some_and(|host| at.is_dead(host))
+        };
+        let lacks_a_voter = stage != Stage::Joining
+            || (self.role(at, role).is_some_and(|it| it.is_empty)
+                && self.survivors(at.cluster).chain([role]).any(is_lost));
         at.census.silence(to) >= PATIENCE
             || (lacks_a_voter && at.now - self.was_whole >= WITHOUT_QUORUM)
     }

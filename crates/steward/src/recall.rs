@@ -1,37 +1,78 @@
-//! Gives a moving hub back to its old node without the log, at an operator's word.
+//! Gives a moving replica back to its old node without the log, at an operator's word.
 //!
-//! In a cluster of one region, the merger is just three hubs. If one is lost or put back while another
-//! is moving, nothing may commit, not even the change that would bring the moving one back.
+//! A moving replica is its group's one bad disk. If a second is lost or put back meanwhile, the log may
+//! commit nothing, not even the change that would bring the moving one back. That is so at once for a hub
+//! of the only region. For any other it takes a blackout too, after which the merger needs every region.
 
-use meridian_model::cluster::{Amendment, Change, ChangeError, RoleName, Stage, Version};
-use meridian_model::{Cluster, Peer, Timeline};
-use meridian_protocol::ReplicaState;
+use meridian_model::cluster::{Amendment, Change, ChangeError, Move, RoleName, Stage, Version};
+use meridian_model::{Cluster, Peer, Region, Timeline};
+use meridian_protocol::ReplicaState::{Empty, Registered, Unregistered};
 use meridian_protocol::rebuild::StatusSnapshot;
-use meridian_protocol::status::Status;
+use meridian_protocol::status::{GroupStatus, Status};
 
 use crate::RoleReport;
 
-/// The hub that must be recalled, if one must. Its successor is known not to count, so its move
+/// A replica of this region that must be recalled, if one must. Its successor is known not to count, so its move
 /// cannot have ended.
-pub fn stranded_hub(cluster: &Cluster, statuses: &StatusSnapshot<'_>) -> Option<Peer> {
-    let is_empty = |hub| statuses.get(&hub).is_some_and(|it| RoleReport::of(hub, it).is_empty);
-    let mut hubs = cluster.moves().iter().filter(|it| RoleName::from(it.role) == RoleName::Hub);
-    let away = hubs.find(|it| {
-        it.stage == Stage::Draining || (it.stage == Stage::Joining && is_empty(it.role))
-    })?;
+pub fn stranded_replica(
+    cluster: &Cluster,
+    statuses: &StatusSnapshot<'_>,
+    region: Region,
+) -> Option<Peer> {
+    let report = |peer| statuses.get(&peer).map(|it| RoleReport::of(peer, it));
+    let is_short = |role: Peer| {
+        let mut members = cluster.lanes().filter_map(|lane| report(role.in_lane(lane)));
+        report(role).is_some_and(|it| it.is_empty) && members.any(|it| it.lacks_a_vote)
+    };
+    let is_stranded = |it: &&Move| {
+        stops_the_only_merger(cluster, statuses, it)
+            || (it.stage == Stage::Joining
+                && !it.is_repair
+                && is_short(it.role)
+                && is_blacked_out(cluster, statuses))
+    };
+    cluster
+        .moves()
+        .iter()
+        .filter(|it| it.role.region() == region)
+        .find(is_stranded)
+        .map(|it| it.role)
+}
+
+fn stops_the_only_merger(cluster: &Cluster, statuses: &StatusSnapshot<'_>, away: &Move) -> bool {
+    let is_empty = |hub| {
+        let mut groups = statuses.get(&hub).into_iter().flat_map(|it| it.groups());
+        groups.any(|it| it.replica_state == Empty)
+    };
+    let has_restarted = |hub| {
+        merger(statuses, hub)
+            .is_some_and(|it| it.replica_state == Unregistered && it.leader.is_none())
+    };
     let mut others =
         cluster.holders(away.role.region(), RoleName::Hub).filter(|it| *it != away.role);
-    let has_restarted = |hub| {
-        matches!(statuses.get(&hub), Some(Status::Hub(it))
-            if it.merger.replica_state == ReplicaState::Unregistered && it.merger.leader.is_none())
-    };
-    (cluster.regions().len() == 1
-        && others.any(|hub| !statuses.contains_key(&hub) || is_empty(hub) || has_restarted(hub)))
-    .then_some(away.role)
+    cluster.regions().len() == 1
+        && RoleName::from(away.role) == RoleName::Hub
+        && (away.stage == Stage::Draining || (away.stage == Stage::Joining && is_empty(away.role)))
+        && others.any(|hub| !statuses.contains_key(&hub) || is_empty(hub) || has_restarted(hub))
+}
+
+/// Whether the log has committed nothing since most hubs of every region started. Its next
+/// configuration then comes from a later leader, and so outranks a recall.
+fn is_blacked_out(cluster: &Cluster, statuses: &StatusSnapshot<'_>) -> bool {
+    cluster.regions().all(|region| {
+        let hubs = cluster.holders(region, RoleName::Hub);
+        let voters = Vec::from_iter(hubs.filter_map(|hub| merger(statuses, hub)));
+        2 * voters.len() > cluster.lanes().len()
+            && voters.iter().all(|it| it.replica_state != Registered)
+    })
+}
+
+fn merger<'a>(statuses: &StatusSnapshot<'a>, hub: Peer) -> Option<&'a GroupStatus> {
+    if let Status::Hub(it) = statuses.get(&hub)? { Some(&it.merger) } else { None }
 }
 
 /// The result outranks whatever the merger's last leader may have left on its tape.
-pub fn recall(cluster: &Cluster, expects: Version, hub: Peer) -> Result<Cluster, ChangeError> {
+pub fn recall(cluster: &Cluster, expects: Version, replica: Peer) -> Result<Cluster, ChangeError> {
     let later = Timeline(cluster.version().timeline.0.saturating_add(1));
-    cluster.amend(&Amendment { expects, changes: vec![Change::Abandon(hub)] }, later)
+    cluster.amend(&Amendment { expects, changes: vec![Change::Abandon(replica)] }, later)
 }

@@ -36,6 +36,8 @@ pub struct RoleReport {
     pub is_refilled: bool,
     /// It is a replica that has yet to join its group.
     pub is_empty: bool,
+    /// It is superseded, or is empty and does not stand in.
+    pub lacks_a_vote: bool,
     /// It is a hub that takes no part in the global log, and so learns of no configuration there.
     pub is_isolated: bool,
     /// Its region's own group first.
@@ -67,6 +69,10 @@ impl RoleReport {
             peer,
             is_refilled: status.is_refilled(),
             is_empty: status.groups().any(|group| group.replica_state == ReplicaState::Empty),
+            lacks_a_vote: status.groups().any(|it| {
+                matches!(it.replica_state, ReplicaState::Empty | ReplicaState::Superseded)
+                    && !it.stands_in
+            }),
             is_isolated: matches!(status, Status::Hub(hub) if hub.health >= RegionHealth::CutOff),
             groups: groups.collect(),
             reached,

@@ -2,13 +2,13 @@
 
 use std::time::Duration;
 
-use meridian_model::cluster::{Change, ClusterFile, NodeConfig, RoleName};
+use meridian_model::cluster::{Change, ClusterFile, NodeConfig, RoleName, Stage};
 use meridian_model::{Cluster, ClusterId, Instant, Peer, Region, StoreKind};
 
 use crate::census::Census;
 use crate::moves::Situation;
 use crate::steward::{Steward, empty_nodes};
-use crate::{DiskUse, NodeReport, Placement, REPAIR_AFTER};
+use crate::{DiskUse, NodeReport, Placement, REPAIR_AFTER, RoleReport};
 
 const SPARE: usize = 3;
 
@@ -155,4 +155,57 @@ fn new_shards_need_room_beside_the_old_and_beside_each_other() {
     plan.build(StoreKind::Kv, 12, Default::default()).unwrap();
     let refusal = plan.build(StoreKind::Archive, 12, Default::default()).unwrap_err().to_string();
     assert!(refusal.contains("would need 1024 MiB of disk, and has 0"), "{refusal}");
+}
+
+#[derive(Clone, Copy, PartialEq)]
+enum OldHolder {
+    Silent,
+    Emptied,
+    Intact,
+}
+
+/// Whether an archive's only copy is still to move to its filled successor, once that is long dead.
+fn awaits_a_dead_successor(stage: Stage, old: OldHolder) -> bool {
+    let (mut cluster, mut census) = (with_spares(2), Census::default());
+    let is_archive = |it: &Peer| matches!(it, Peer::Store { kind: StoreKind::Archive, .. });
+    let role = cluster.peers().find(is_archive).unwrap();
+    let from = cluster.host(role).unwrap();
+    cluster.apply(&Change::Queue { role, to: SPARE, is_repair: false }).unwrap();
+    while cluster.move_of(role).unwrap().stage != stage {
+        cluster.apply(&Change::Advance(role)).unwrap();
+    }
+    let mut steward = Steward::default();
+    for now in (1..=2 * REPAIR_AFTER.as_secs()).map(|it| Instant::ZERO + Duration::from_secs(it)) {
+        census.poll(now, &[0, 1, 2, SPARE, SPARE + 1]);
+        for node in [0, 1, 2, SPARE + 1] {
+            let runs = node == from && !cluster.is_draining(role);
+            let roles = Vec::from_iter(runs.then(|| RoleReport {
+                peer: role,
+                is_refilled: old == OldHolder::Intact,
+                is_empty: false,
+                lacks_a_vote: false,
+                is_isolated: false,
+                groups: Vec::new(),
+                reached: Default::default(),
+                kept: Default::default(),
+                unread_for: None,
+            }));
+            if node != from || old != OldHolder::Silent {
+                let silences = census.silences();
+                census.hear(node, now, NodeReport { roles, silences, ..NodeReport::default() });
+            }
+        }
+        let changes = steward.next(situation(now, &cluster, &census), Region(0), &mut Vec::new());
+        changes.iter().for_each(|change| cluster.apply(change).unwrap());
+    }
+    cluster.move_of(role).is_some_and(|it| it.to == SPARE)
+}
+
+#[test]
+fn a_successor_that_may_have_the_last_copy_is_awaited_unless_the_old_holder_is_intact() {
+    for stage in [Stage::HandingOver, Stage::Draining] {
+        assert!(awaits_a_dead_successor(stage, OldHolder::Silent), "{stage:?}");
+        assert!(awaits_a_dead_successor(stage, OldHolder::Emptied), "{stage:?}");
+        assert!(!awaits_a_dead_successor(stage, OldHolder::Intact), "{stage:?}");
+    }
 }

@@ -89,11 +89,19 @@ fn a_destroyed_machines_archive_shards_are_repaired_after_blackouts() {
     replay(400_020_199);
 }
 
-// Known issue: changes-never-end.
 #[test]
-#[should_panic(expected = "still waiting for every move and repair to end")]
 fn a_stripes_successor_joins_after_a_bad_disk_and_a_blackout() {
     replay(480_020_598);
+}
+
+#[test]
+fn status_asks_for_a_word_when_an_old_disk_only_seems_to_stand_in() {
+    replay(480_030_192);
+}
+
+#[test]
+fn a_successor_that_stands_in_gives_way_when_a_survivor_loses_its_disk() {
+    replay(400_030_207);
 }
 
 #[test]

@@ -1,4 +1,5 @@
-//! Every node loses power at some stage of a replica's move. It must end with no operator.
+//! Every node loses power at some stage of a replica's move. It must end with no operator, unless a
+//! disk is lost too.
 
 use std::time::Duration;
 
@@ -9,8 +10,9 @@ use meridian_protocol::ReplicaState;
 use meridian_protocol::status::Status;
 use meridian_steward::Placement;
 
-use super::admit;
+use super::{admit, recall_stranded_replica};
 use crate::load::SteadyLoad;
+use crate::operator::attend;
 use crate::plan::SimPlan;
 use crate::scenario::CONVERGENCE;
 use crate::tasks::Sim;
@@ -26,6 +28,7 @@ fn survives_a_blackout(
     role: Peer,
     is_due: fn(&World, Peer) -> bool,
     within: Duration,
+    loses_a_disk: bool,
 ) {
     let file = ClusterFile::compact(ClusterId(1), regions, 3, 1);
     let story = async move |sim: &Sim| {
@@ -42,26 +45,39 @@ fn survives_a_blackout(
         sim.sleep(sim.rng().up_to(within)).await;
         (0..=to).for_each(|node| sim.world().crash_node(node));
         load.stop();
+        if loses_a_disk {
+            let node = cluster.host(role.in_lane(Lane(1))).unwrap();
+            let empty = sim.world().empty_backup(node);
+            sim.world().swap_node_disk(node, empty);
+        }
         sim.sleep(MOMENT).await;
         (0..=to).for_each(|node| sim.world().restart_node(node));
+        if loses_a_disk {
+            sim.sleep(10 * MOMENT).await;
+            recall_stranded_replica(sim);
+            sim.spawn(attend(sim.clone()));
+        }
         sim.until(|world| world.cluster().moves().is_empty()).await;
-        assert_eq!(sim.world().cluster().host(role), Some(to));
+        let is_recalled = sim.world().coverage.get("operator: recalled a replica") > 0;
+        let host = if is_recalled { cluster.host(role) } else { Some(to) };
+        assert_eq!(sim.world().cluster().host(role), host);
+        is_recalled
     };
-    for seed in 0..12 {
-        crate::measure(seed, SimPlan::quiet(Cluster::new(file.clone()).unwrap()), story).unwrap();
-    }
+    let plan = || SimPlan::quiet(Cluster::new(file.clone()).unwrap());
+    let recalls = (0..12).filter(|seed| crate::measure(*seed, plan(), story).unwrap()).count();
+    assert_eq!(recalls > 0, loses_a_disk);
 }
 
 #[test]
 fn a_blackout_while_a_replica_drains_needs_no_operator() {
     for role in [HUB, STRIPE] {
-        survives_a_blackout(REGIONS, role, is_draining, MOMENT / 2);
+        survives_a_blackout(REGIONS, role, is_draining, MOMENT / 2, false);
     }
 }
 
 #[test]
 fn a_blackout_while_a_hub_of_the_only_region_drains_needs_no_operator() {
-    survives_a_blackout(&REGIONS[..1], HUB, is_draining, MOMENT / 10);
+    survives_a_blackout(&REGIONS[..1], HUB, is_draining, MOMENT / 10, false);
 }
 
 fn is_draining(world: &World, role: Peer) -> bool {
@@ -81,5 +97,15 @@ fn nor_does_one_while_its_registered_successor_waits_for_other_regions_batches()
         world.cluster().move_of(role).is_some_and(|it| it.stage == Stage::Joining)
             && world.status(role).is_some_and(has_records)
     };
-    survives_a_blackout(REGIONS, STRIPE, is_backfilling, MOMENT / 20);
+    survives_a_blackout(REGIONS, STRIPE, is_backfilling, MOMENT / 20, false);
+}
+
+#[test]
+fn a_recall_ends_a_blackout_that_took_a_second_disk_from_a_joining_replicas_group() {
+    let is_joining = |world: &World, role| {
+        world.cluster().move_of(role).is_some_and(|it| it.stage == Stage::Joining)
+    };
+    for role in [HUB, STRIPE] {
+        survives_a_blackout(REGIONS, role, is_joining, MOMENT / 1_000, true);
+    }
 }

@@ -16,7 +16,7 @@ use meridian_model::cluster::{
 use meridian_model::{Cluster, Peer, Region};
 use meridian_protocol::status::Status;
 use meridian_replication::awaiting_word;
-use meridian_steward::{Placement, recall, stranded_hub};
+use meridian_steward::{Placement, recall, stranded_replica};
 
 use crate::clients;
 use crate::faults::Nemesis;
@@ -63,7 +63,10 @@ pub(crate) async fn run(sim: &Sim) -> Vec<TaskHandle> {
     });
     while !(upheaval.tidy_up() && faults.has_ended()) {
         sim.sleep(rng.millis(500..=1_500)).await;
-        upheaval.recall_stranded_hub();
+        // Otherwise whatever is missing will be back.
+        if upheaval.has_bad_disk.get() {
+            recall_stranded_replica(sim);
+        }
         upheaval.vouch_beside_the_missing();
     }
     Vec::new()
@@ -201,21 +204,6 @@ impl Upheaval {
         self.sim.until(is_redundant).await;
     }
 
-    /// Only while some machine has lost its disk. Otherwise the missing hub will be back.
-    fn recall_stranded_hub(&self) {
-        let mut world = self.sim.world();
-        let cluster = world.cluster();
-        let Some(hub) = stranded_hub(&cluster, &statuses(&self.sim, &world)) else { return };
-        let old_node = cluster.move_of(hub).expect("it is moving").from;
-        if self.has_bad_disk.get() && world.is_up(old_node) {
-            world.coverage.note("operator: recalled a hub");
-            world.announce(
-                old_node,
-                recall(&cluster, cluster.version(), hub).expect("it is moving").into(),
-            );
-        }
-    }
-
     /// A restarted replica needs an operator's word while a member of its group is on a destroyed machine.
     fn vouch_beside_the_missing(&self) {
         let (world, destroyed) = (self.sim.world(), self.destroyed.borrow());
@@ -257,6 +245,21 @@ impl Upheaval {
             propose(&self.sim, plan, &mut self.sim.rng());
         }
         cluster.moves().is_empty() && !cluster.present_nodes().any(|node| is_going(&node))
+    }
+}
+
+/// The first thing that `meridian vouch` does.
+fn recall_stranded_replica(sim: &Sim) {
+    let mut world = sim.world();
+    let cluster = world.cluster();
+    let stranded = |region| stranded_replica(&cluster, &statuses(sim, &world), region);
+    let Some(role) = cluster.regions().find_map(stranded) else { return };
+    let old_node = cluster.move_of(role).expect("it is moving").from;
+    if world.is_up(old_node) {
+        world.narrate(format_args!("the operator recalls {role}"));
+        world.coverage.note("operator: recalled a replica");
+        let recalled = recall(&cluster, cluster.version(), role).expect("it is moving");
+        world.announce(old_node, recalled.into());
     }
 }
 
