@@ -36,7 +36,8 @@ An independent review found two more ways to drop such a move: in `handing over`
 **480020598 is fixed.** The steward proposed the end of a stripe replica's drain. Another member then lost its disk, and a blackout came. The proposal committed after that, and a second blackout followed.
 The stripe had one replica with data, so its region's hubs could take no fold, and the merger needed every region. Only a drain is lifted without the log, and this move was `joining`.
 
-That is two bad disks, and the group needs an operator's word in any case. So `vouch` now recalls any joining replica that has no vote, if the log has committed nothing since a blackout.
+That is two bad disks, and the group needs an operator's word in any case. So `vouch` now recalls any joining replica that has no vote, if most regions are still starting after a blackout.
+Asking that no hub be registered was too strict: the merger may commit a few registrations before it reaches the fold that it cannot. So was asking it of every region, since the stricken one may have no block waiting, and open.
 The change redraws that seed, so a story of its own keeps the case.
 
 Lifting such moves with no operator was rejected. Every steward must derive the same configuration from a version, so it would give back all joining replicas, including those whose successors have fenced off the old disk.

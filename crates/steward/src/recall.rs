@@ -6,9 +6,10 @@
 
 use meridian_model::cluster::{Amendment, Change, ChangeError, Move, RoleName, Stage, Version};
 use meridian_model::{Cluster, Peer, Region, Timeline};
-use meridian_protocol::ReplicaState::{Empty, Registered, Unregistered};
+use meridian_protocol::RegionHealth;
+use meridian_protocol::ReplicaState::{Empty, Unregistered};
 use meridian_protocol::rebuild::StatusSnapshot;
-use meridian_protocol::status::{GroupStatus, Status};
+use meridian_protocol::status::{HubStatus, Status};
 
 use crate::RoleReport;
 
@@ -45,7 +46,8 @@ fn stops_the_only_merger(cluster: &Cluster, statuses: &StatusSnapshot<'_>, away:
         groups.any(|it| it.replica_state == Empty)
     };
     let has_restarted = |hub| {
-        merger(statuses, hub)
+        hub_status(statuses, hub)
+            .map(|it| &it.merger)
             .is_some_and(|it| it.replica_state == Unregistered && it.leader.is_none())
     };
     let mut others =
@@ -56,19 +58,20 @@ fn stops_the_only_merger(cluster: &Cluster, statuses: &StatusSnapshot<'_>, away:
         && others.any(|hub| !statuses.contains_key(&hub) || is_empty(hub) || has_restarted(hub))
 }
 
-/// Whether the log has committed nothing since most hubs of every region started. Its next
-/// configuration then comes from a later leader, and so outranks a recall.
+/// Whether most regions have restarted, and the log has yet to go on in them. Its next configuration
+/// then comes from a later leader, and so outranks a recall.
 fn is_blacked_out(cluster: &Cluster, statuses: &StatusSnapshot<'_>) -> bool {
-    cluster.regions().all(|region| {
-        let hubs = cluster.holders(region, RoleName::Hub);
-        let voters = Vec::from_iter(hubs.filter_map(|hub| merger(statuses, hub)));
-        2 * voters.len() > cluster.lanes().len()
-            && voters.iter().all(|it| it.replica_state != Registered)
-    })
+    let is_starting = |region: &Region| {
+        let hubs = cluster.holders(*region, RoleName::Hub);
+        let hubs = Vec::from_iter(hubs.filter_map(|hub| hub_status(statuses, hub)));
+        2 * hubs.len() > cluster.lanes().len()
+            && hubs.iter().all(|it| it.health == RegionHealth::Starting)
+    };
+    2 * cluster.regions().filter(is_starting).count() > cluster.regions().len()
 }
 
-fn merger<'a>(statuses: &StatusSnapshot<'a>, hub: Peer) -> Option<&'a GroupStatus> {
-    if let Status::Hub(it) = statuses.get(&hub)? { Some(&it.merger) } else { None }
+fn hub_status<'a>(statuses: &StatusSnapshot<'a>, hub: Peer) -> Option<&'a HubStatus> {
+    if let Status::Hub(it) = statuses.get(&hub)? { Some(it) } else { None }
 }
 
 /// The result outranks whatever the merger's last leader may have left on its tape.

@@ -157,6 +157,22 @@ fn new_shards_need_room_beside_the_old_and_beside_each_other() {
     assert!(refusal.contains("would need 1024 MiB of disk, and has 0"), "{refusal}");
 }
 
+fn running(peer: Peer, is_refilled: bool) -> RoleReport {
+    let (is_empty, lacks_a_vote, is_isolated, groups, reached, kept, unread_for) =
+        Default::default();
+    RoleReport {
+        peer,
+        is_refilled,
+        is_empty,
+        lacks_a_vote,
+        is_isolated,
+        groups,
+        reached,
+        kept,
+        unread_for,
+    }
+}
+
 #[derive(Clone, Copy, PartialEq)]
 enum OldHolder {
     Silent,
@@ -179,17 +195,7 @@ fn awaits_a_dead_successor(stage: Stage, old: OldHolder) -> bool {
         census.poll(now, &[0, 1, 2, SPARE, SPARE + 1]);
         for node in [0, 1, 2, SPARE + 1] {
             let runs = node == from && !cluster.is_draining(role);
-            let roles = Vec::from_iter(runs.then(|| RoleReport {
-                peer: role,
-                is_refilled: old == OldHolder::Intact,
-                is_empty: false,
-                lacks_a_vote: false,
-                is_isolated: false,
-                groups: Vec::new(),
-                reached: Default::default(),
-                kept: Default::default(),
-                unread_for: None,
-            }));
+            let roles = Vec::from_iter(runs.then(|| running(role, old == OldHolder::Intact)));
             if node != from || old != OldHolder::Silent {
                 let silences = census.silences();
                 census.hear(node, now, NodeReport { roles, silences, ..NodeReport::default() });
@@ -208,4 +214,39 @@ fn a_successor_that_may_have_the_last_copy_is_awaited_unless_the_old_holder_is_i
         assert!(awaits_a_dead_successor(stage, OldHolder::Emptied), "{stage:?}");
         assert!(!awaits_a_dead_successor(stage, OldHolder::Intact), "{stage:?}");
     }
+}
+
+/// Whether a hub's move is given up while its successor is empty, and a survivor is not refilled.
+fn gives_a_joining_hub_back(successor_has_vote: bool, survivor_has_vote: bool) -> bool {
+    let (mut cluster, mut census) = (with_spares(1), Census::default());
+    let hubs = Vec::from_iter(cluster.holders(Region(0), RoleName::Hub));
+    cluster.apply(&Change::Queue { role: hubs[2], to: SPARE, is_repair: false }).unwrap();
+    while cluster.move_of(hubs[2]).unwrap().stage != Stage::Joining {
+        cluster.apply(&Change::Advance(hubs[2])).unwrap();
+    }
+    let roles = [
+        running(hubs[0], true),
+        RoleReport { lacks_a_vote: !survivor_has_vote, ..running(hubs[1], false) },
+        RoleReport { is_empty: true, lacks_a_vote: !successor_has_vote, ..running(hubs[2], false) },
+    ];
+    let mut steward = Steward::default();
+    (1..30).map(|it| Instant::ZERO + Duration::from_secs(it)).any(|now| {
+        census.poll(now, &[0, 1, 2, SPARE]);
+        for node in 0..=SPARE {
+            let own = roles.iter().filter(|it| cluster.host(it.peer) == Some(node));
+            census.hear(
+                node,
+                now,
+                NodeReport { roles: own.cloned().collect(), ..Default::default() },
+            );
+        }
+        let changes = steward.next(situation(now, &cluster, &census), Region(0), &mut Vec::new());
+        changes.contains(&Change::Abandon(hubs[2]))
+    })
+}
+
+#[test]
+fn a_successor_that_stands_in_is_kept_while_both_survivors_may_vote() {
+    assert!(!gives_a_joining_hub_back(true, true));
+    assert!(gives_a_joining_hub_back(true, false) && gives_a_joining_hub_back(false, true));
 }
