@@ -11,7 +11,7 @@ use meridian_model::{
 use serde::Deserialize;
 
 use super::search::{SortJson, WhereJson, conditions};
-use super::strict::{BoundedList, ByName, Scalar, StrictObject, items, parse};
+use super::strict::{BoundedList, ByName, Scalar, StrictObject, items, parse, whole};
 use super::transaction::{
     AttributeNames, ConditionJson, IntentJson, ReadJson, SearchReadJson, objects, selection,
 };
@@ -76,12 +76,13 @@ impl Endpoint {
 /// Declares a body, with the fields that all of them have. Serde's `flatten` would let unknown
 /// fields through.
 macro_rules! body {
-    ($name:ident { $($field:ident: $type:ty),* $(,)? }) => {
+    ($name:ident { $($(#[$how:meta])* $field:ident: $type:ty),* $(,)? }) => {
         #[derive(Deserialize)]
         #[serde(deny_unknown_fields)]
         struct $name {
-            $($field: $type,)*
+            $($(#[$how])* $field: $type,)*
             bookmark: Option<String>,
+            #[serde(default, deserialize_with = "whole")]
             timeout_ms: Option<u64>,
         }
     };
@@ -106,7 +107,9 @@ fn parse_bookmark(text: Option<String>) -> Result<Option<Bookmark>, Error> {
 #[serde(deny_unknown_fields)]
 struct RequestIdJson {
     client: Key,
+    #[serde(deserialize_with = "whole")]
     sequence: u64,
+    #[serde(default, deserialize_with = "whole")]
     settled_below: Option<u64>,
     stamp: Option<Key>,
 }
@@ -210,8 +213,10 @@ fn transact(body: TransactBody) -> Result<CallRequest, Error> {
 body!(ReadBody {
     entities: BoundedList<Key>,
     attributes: AttributeNames,
+    #[serde(default, deserialize_with = "whole")]
     at: Option<u64>,
     at_time: Option<String>,
+    #[serde(default, deserialize_with = "whole")]
     at_least: Option<u64>,
     latest: Option<bool>,
     pipelined: Option<bool>,
@@ -245,10 +250,13 @@ body!(SearchBody {
     attributes: AttributeNames,
     count: Option<bool>,
     for_transaction: Option<bool>,
+    #[serde(default, deserialize_with = "whole")]
     limit: Option<u32>,
     page: Option<String>,
+    #[serde(default, deserialize_with = "whole")]
     at: Option<u64>,
     at_time: Option<String>,
+    #[serde(default, deserialize_with = "whole")]
     at_least: Option<u64>,
     latest: Option<bool>,
 });
@@ -272,10 +280,13 @@ fn search(body: SearchBody) -> Result<CallRequest, Error> {
 
 body!(ScanBody {
     prefix: Option<Key>,
+    #[serde(default, deserialize_with = "whole")]
     limit: Option<u32>,
     page: Option<String>,
+    #[serde(default, deserialize_with = "whole")]
     at: Option<u64>,
     at_time: Option<String>,
+    #[serde(default, deserialize_with = "whole")]
     at_least: Option<u64>,
     latest: Option<bool>,
 });
@@ -290,10 +301,13 @@ fn scan(body: ScanBody) -> Result<CallRequest, Error> {
 
 body!(HistoryBody {
     entity: Key,
+    #[serde(default, deserialize_with = "whole")]
     limit: Option<u32>,
     page: Option<String>,
+    #[serde(default, deserialize_with = "whole")]
     at: Option<u64>,
     at_time: Option<String>,
+    #[serde(default, deserialize_with = "whole")]
     at_least: Option<u64>,
     latest: Option<bool>,
 });

@@ -9,7 +9,7 @@ use base64::engine::general_purpose::STANDARD;
 use meridian_model::api::Error;
 use meridian_model::{Name, Value, limits};
 use serde::de::value::MapAccessDeserializer;
-use serde::de::{self, MapAccess, SeqAccess, Visitor};
+use serde::de::{self, MapAccess, SeqAccess, Unexpected, Visitor};
 use serde::{Deserialize, Deserializer};
 use serde_json::value::RawValue;
 
@@ -143,6 +143,24 @@ pub(super) fn given<'de, D: Deserializer<'de>, T: Deserialize<'de>>(
     deserializer: D,
 ) -> Result<Option<T>, D::Error> {
     T::deserialize(deserializer).map(Some)
+}
+
+/// For `deserialize_with`, on an unsigned integer. JSON Schema counts `10.0` and `1e1` as integers too.
+pub(super) fn whole<'de, D: Deserializer<'de>, T: Deserialize<'de>>(
+    deserializer: D,
+) -> Result<T, D::Error> {
+    /// From here on, a float may be a rounded integer.
+    const INEXACT: f64 = (1u64 << f64::MANTISSA_DIGITS) as f64;
+
+    let json = <&RawValue>::deserialize(deserializer)?.get();
+    let is_whole = |number: &f64| number.fract() == 0.0 && (0.0..INEXACT).contains(number);
+    let from_float = || json.parse().ok().filter(is_whole).map(|number| number as u64);
+    match json.parse::<u64>().ok().or_else(from_float) {
+        None if json != "null" => {
+            Err(de::Error::invalid_type(Unexpected::Other(json), &"a whole number, from 0"))
+        }
+        number => T::deserialize(serde_json::Value::from(number)).map_err(de::Error::custom),
+    }
 }
 
 /// An attribute's value.

@@ -7,7 +7,7 @@ use meridian_model::{
 use serde::{Deserialize, Deserializer, de};
 use serde_json::value::RawValue;
 
-use super::strict::{BoundedList, ByName, Scalar, StrictObject, entries, given, items};
+use super::strict::{BoundedList, ByName, Scalar, StrictObject, entries, given, items, whole};
 
 pub(super) type AttributeNames = Option<BoundedList<Name, { limits::ATTRIBUTES }>>;
 
@@ -20,6 +20,7 @@ pub(super) fn selection(names: AttributeNames) -> Selection {
 pub(super) struct ReadJson {
     entity: Key,
     attributes: AttributeNames,
+    #[serde(deserialize_with = "whole")]
     position: Position,
 }
 
@@ -34,6 +35,7 @@ impl From<ReadJson> for Read {
 pub(super) struct SearchReadJson {
     attribute: Name,
     equals: Scalar,
+    #[serde(deserialize_with = "whole")]
     position: Position,
     hits: BoundedList<Key, { limits::TRANSACTION_HITS }>,
 }
@@ -79,6 +81,7 @@ struct ConditionFields {
     pending: Option<Option<Scalar>>,
     all: Option<BoundedList<ConditionJson>>,
     any: Option<BoundedList<ConditionJson>>,
+    #[serde(default, deserialize_with = "whole")]
     after_writes: Option<u32>,
 }
 

@@ -33,6 +33,23 @@ fn json_can_express_every_part_of_a_transaction() {
 }
 
 #[test]
+fn an_integer_may_be_spelt_as_a_float_unless_that_rounds_it() {
+    let history = |numbers: &str| {
+        let body = format!(r#"{{"entity": "e", {numbers}}}"#);
+        Endpoint::History.parse(body.as_bytes()).map(|request| (request.call, request.timeout))
+    };
+    let plain = history(r#""limit": 10, "at": 9007199254740991, "timeout_ms": 500"#).unwrap();
+    let floats = r#""limit": 10.0, "at": 9007199254740991.0, "timeout_ms": 5e2, "at_least": null"#;
+    assert_eq!(history(floats).unwrap(), plain);
+    for bad in ["10.5", "-1", "-1.0", r#""10""#, "9007199254740993.0", "1e999"] {
+        assert!(history(&format!(r#""at": {bad}"#)).is_err(), "{bad}");
+    }
+    let floats = TRANSACTION.replace(": 42", ": 42.0").replace(": 40", ": 4e1");
+    let floats = floats.replace(": 3}", ": 3.0}").replace(": 2}", ": 2.0}");
+    assert_eq!(Endpoint::Transact.parse(floats.as_bytes()).unwrap().call, transaction());
+}
+
+#[test]
 fn malformed_json_is_invalid_and_the_message_says_why() {
     let script = r#"
         write    |                                                        | not valid JSON
