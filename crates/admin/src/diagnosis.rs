@@ -396,7 +396,8 @@ impl Cause {
             ),
             Self::Certificate => remedy(
                 "The certificate expires soon on {who}",
-                "Run `meridian secrets renew`, and copy the new files to the nodes.",
+                "Run `meridian secrets renew`, and copy the new files to the nodes. If this stays, \
+                 it is the authority that expires: replace it with `meridian secrets rotate`.",
                 "replacing-secrets",
             ),
         }

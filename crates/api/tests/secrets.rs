@@ -179,6 +179,29 @@ fn malformed_files_change_nothing_and_are_not_quoted() {
 }
 
 #[test]
+fn a_node_notices_that_its_root_expires_before_its_own_certificate() {
+    let harness = SecretsHarness::new();
+    let in_days = |days: u64| SystemTime::now() + Duration::from_secs(days * 24 * 3_600);
+    let keys = fs::read_to_string(harness.secrets.authority()).unwrap();
+    let key = rcgen::KeyPair::from_pem(&keys).unwrap();
+    let hash = ring::digest::digest(&ring::digest::SHA256, key.public_key_raw());
+    let name = String::from_iter(hash.as_ref()[..16].iter().map(|byte| format!("{byte:02x}")));
+    let mut root = rcgen::CertificateParams::default();
+    root.distinguished_name.push(rcgen::DnType::CommonName, format!("Meridian {name}"));
+    root.is_ca = rcgen::IsCa::Ca(rcgen::BasicConstraints::Constrained(0));
+    root.not_after = in_days(100).into();
+    fs::write(harness.secrets.roots(), root.self_signed(&key).unwrap().pem()).unwrap();
+
+    harness.authority().renew().unwrap();
+    let node = harness.node("east-1");
+    assert!(!node.is_expired_at(in_days(99)) && node.is_expired_at(in_days(101)));
+    harness.authority().rotate().unwrap();
+    assert!(node.reload().unwrap() && node.is_expired_at(in_days(101)));
+    harness.authority().renew().unwrap();
+    assert!(node.reload().unwrap() && !node.is_expired_at(in_days(101)));
+}
+
+#[test]
 fn secrets_are_private_and_are_never_overwritten_or_shown() {
     let harness = SecretsHarness::new();
     let secrets = &harness.secrets;

@@ -16,7 +16,7 @@ use rustls::client::{Resumption, WebPkiServerVerifier, verify_server_name};
 use rustls::pki_types::pem::PemObject;
 use rustls::pki_types::{CertificateDer, PrivateKeyDer, UnixTime};
 use rustls::server::{ParsedCertificate, WebPkiClientVerifier};
-use rustls::{ClientConfig, ServerConfig};
+use rustls::{CertificateError, ClientConfig, ServerConfig};
 use serde::{Deserialize, Serialize};
 use tokio::net::TcpStream;
 use tokio_rustls::{TlsAcceptor, TlsConnector};
@@ -54,7 +54,7 @@ pub struct Keyring {
 pub struct KeyringStatus {
     /// A hash of the files that it is working from.
     pub fingerprint: String,
-    /// Its certificate has under 30 days left.
+    /// Its certificate, or the root that signed it, has under 30 days left.
     pub expires_soon: bool,
 }
 
@@ -121,8 +121,9 @@ impl Keyring {
                     tracing::info!("this node has taken up its new secrets");
                     None
                 }
-                Ok(false) => expires_soon
-                    .then(|| "this node's certificate expires within 30 days; renew it".into()),
+                Ok(false) => expires_soon.then(|| {
+                    "this node's certificate expires within 30 days, or its authority's; renew it".into()
+                }),
                 Err(error) => Some(format!("this node keeps its old secrets: {error:#}")),
             };
             let is_new = |problem: &String| {
@@ -137,9 +138,13 @@ impl Keyring {
         }
     }
 
+    /// Whether the node's certificate has expired, or the root that signed it. Nodes do not mind the
+    /// latter, but most clients do.
     pub fn is_expired_at(&self, time: SystemTime) -> bool {
         let keys = self.keys.load();
-        check_certificate(&keys.roots, &keys.certificate, &self.node, time).is_err()
+        let roots = keys.roots.iter().filter(|root| !is_root_expired(root, time));
+        check_certificate(&Vec::from_iter(roots.cloned()), &keys.certificate, &self.node, time)
+            .is_err()
     }
 
     pub fn status(&self) -> KeyringStatus {
@@ -286,6 +291,15 @@ pub(crate) fn check_certificate(
     let time = UnixTime::since_unix_epoch(Duration::from_secs(unix_seconds(time)));
     verifier.build()?.verify_server_cert(certificate, &[], &node_identity(node), &[], time)?;
     Ok(())
+}
+
+/// The verifier reads no root's dates. But it reads a node's first of all, so the root is given as that.
+fn is_root_expired(root: &CertificateDer<'static>, time: SystemTime) -> bool {
+    let refusal = check_certificate(std::slice::from_ref(root), root, "root", time).err();
+    matches!(
+        refusal.and_then(|it| it.downcast().ok()),
+        Some(rustls::Error::InvalidCertificate(CertificateError::ExpiredContext { .. }))
+    )
 }
 
 fn files(secrets: &Secrets, node: &str) -> Result<[String; 3]> {

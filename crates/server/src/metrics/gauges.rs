@@ -31,7 +31,7 @@ pub(super) fn register(
     set("disk_size_bytes", "Disk space that the node may use", status.disk.bytes);
     set("disk_free_bytes", "Free disk space that the node may use", status.disk.free_bytes);
     if let Some(secrets) = &status.secrets {
-        let help = "1 if the node's certificate has under 30 days left";
+        let help = "1 if the node's certificate, or its authority's, has under 30 days left";
         set("certificate_expires_soon", help, secrets.expires_soon.into());
     }
     for role in &status.roles {
