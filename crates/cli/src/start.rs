@@ -45,7 +45,8 @@ pub(crate) struct StartArgs {
     /// The node's folder [default without --node: meridian-data]
     #[arg(long)]
     dir: Option<PathBuf>,
-    /// Its folder has just been restored from a backup, or from a snapshot of its disk
+    /// Its folder has just been restored from a backup, or from a snapshot of its disk. A file named
+    /// `restored` in the folder says the same, once
     #[arg(long, requires = "node")]
     restored: bool,
     /// Its folder is a complete copy, made while it was stopped, and so needs no checking. It is

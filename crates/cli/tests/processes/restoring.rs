@@ -38,6 +38,10 @@ async fn copies_are_noticed_and_a_copy_of_the_whole_cluster_still_starts() {
     assert_eq!(replica_states_alone(&demo, "west-1", "").await, [Unregistered]);
     assert_eq!(replica_states_alone(&demo, "west-1", "--restored").await, [Restored]);
     assert_eq!(replica_states_alone(&demo, "west-1", "").await, [Restored], "it must not forget");
+    let marker = demo.path("central-1/restored");
+    std::fs::write(&marker, "").unwrap();
+    assert_eq!(replica_states_alone(&demo, "central-1", "").await, [Restored]);
+    assert!(!marker.exists(), "it is for one start");
 
     let script = "mv meridian-demo original && cp -a original meridian-demo";
     let mut copy = Command::new("sh");
