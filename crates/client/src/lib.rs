@@ -57,13 +57,14 @@
 //!
 //! # In a spawned task
 //!
-//! The compiler cannot yet prove that an async closure is `Send` if it borrows what it captures. So
-//! inside `tokio::spawn`, give a transaction an `async move` closure with values of its own:
+//! The compiler cannot yet prove that an `AsyncFnMut` is `Send` if it borrows what it captures. So
+//! inside `tokio::spawn`, give such a closure to [`Client::transact_borrowing`]. The other methods
+//! need an `async move` closure with values of its own:
 //!
 //! ```no_run
-//! # fn example(client: meridian_client::Client, container: &str) {
-//! let container = container.to_owned();
+//! # fn example(client: meridian_client::Client, container: String) {
 //! tokio::spawn(async move {
+//!     client.transact_borrowing(async |attempt| attempt.get(&*container, "slot").await).await?;
 //!     client.transact(async move |attempt| attempt.get(container.clone(), "slot").await).await
 //! });
 //! # }

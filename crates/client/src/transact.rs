@@ -15,6 +15,7 @@
 //! A run that has seen [pending values](PendingValues) is checked by a transaction instead, however it
 //! has ended. That follows their writers into the log, and lets their chain go on.
 
+mod body;
 mod searches;
 
 use std::collections::VecDeque;
@@ -27,6 +28,7 @@ use meridian_model::{
 };
 use tokio::time::Instant;
 
+use self::body::{Body, Cloned, Reused};
 use crate::calls::wrong_reply;
 use crate::own_writes::OwnWrites;
 use crate::pending_values::{PendingValues, put_cell};
@@ -129,7 +131,17 @@ impl Client {
         &self,
         body: impl AsyncFnMut(&mut Attempt) -> Result<T, Error>,
     ) -> Result<Transacted<T>, Error> {
-        self.run_until_done(body, At::Latest, false).await
+        self.run_until_done(Reused(body), At::Latest, false).await
+    }
+
+    /// [`Client::transact`] for a task that must be `Send`, as in `tokio::spawn`, with a `body` that
+    /// borrows what it captures. The compiler cannot prove that of `transact`, and says "implementation
+    /// of `Send` is not general enough".
+    pub async fn transact_borrowing<T>(
+        &self,
+        body: impl AsyncFn(&mut Attempt) -> Result<T, Error> + Clone,
+    ) -> Result<Transacted<T>, Error> {
+        self.run_until_done(Cloned(body), At::Latest, false).await
     }
 
     /// Like [`Client::transact`], but a run that only reads, or that aborts, is not checked. It has
@@ -139,7 +151,7 @@ impl Client {
         &self,
         body: impl AsyncFnMut(&mut Attempt) -> Result<T, Error>,
     ) -> Result<Transacted<T>, Error> {
-        self.run_until_done(body, At::Recent, false).await
+        self.run_until_done(Reused(body), At::Recent, false).await
     }
 
     /// Like [`Client::transact`], for a `body` that writes an attribute which many others write too. Such
@@ -158,12 +170,12 @@ impl Client {
         &self,
         body: impl AsyncFnMut(&mut Attempt) -> Result<T, Error>,
     ) -> Result<Transacted<T>, Error> {
-        self.run_until_done(body, At::Latest, true).await
+        self.run_until_done(Reused(body), At::Latest, true).await
     }
 
     async fn run_until_done<T>(
         &self,
-        mut body: impl AsyncFnMut(&mut Attempt) -> Result<T, Error>,
+        mut body: impl Body<T>,
         freshness: At,
         is_pipelined: bool,
     ) -> Result<Transacted<T>, Error> {
@@ -175,11 +187,10 @@ impl Client {
             attempt.is_pipelined =
                 !std::mem::take(&mut was_rejected) && is_pipelined && attempts <= PIPELINED_RUNS;
             let is_exhausted = |deadline| attempts >= self.attempts || Instant::now() >= deadline;
-            let mut result =
-                match IN_TRANSACTION.scope((), async { body(&mut attempt).await }).await {
-                    Ok(value) => attempt.take_pending().await.map(|()| value),
-                    Err(error) => Err(error),
-                };
+            let mut result = match IN_TRANSACTION.scope((), body.run(&mut attempt)).await {
+                Ok(value) => attempt.take_pending().await.map(|()| value),
+                Err(error) => Err(error),
+            };
             let mut transaction = std::mem::take(&mut attempt.transaction);
             attempt.pending.clear();
             let has_more = !transaction.writes.is_empty() || !transaction.conditions.is_empty();

@@ -129,6 +129,25 @@ async fn a_rerun_sees_exactly_the_snapshot_at_its_rejection_without_reading_agai
 }
 
 #[tokio::test]
+async fn a_closure_that_borrows_is_run_again_in_a_spawned_task() {
+    let (_cluster, client, rival) = start().await;
+    let task = tokio::spawn(async move {
+        let entity = String::from("e");
+        let done = client.transact_borrowing(async |attempt| {
+            let seen = attempt.get(&*entity, "n").await?;
+            if seen.is_none() {
+                rival.write(update(&*entity).set("n", 1)).await?;
+            }
+            attempt.write(update("g").set("n", 1));
+            Ok(seen)
+        });
+        done.await.unwrap()
+    });
+    let done = task.await.unwrap();
+    assert_eq!((done.attempts, done.value), (2, Some(1.into())));
+}
+
+#[tokio::test]
 async fn a_rerun_rereads_what_its_rejection_does_not_cover() {
     let (cluster, client, rival) = start().await;
     let mut run = 0;

@@ -4,7 +4,7 @@ use meridian_client::{Client, Config, Error, update};
 
 async fn claim(gateway: &str, container: &str) -> Result<bool, Error> {
     let client = Client::connect(Config::new([gateway])).await?;
-    let claimed = client.transact(async |attempt| {
+    let claimed = client.transact_borrowing(async |attempt| {
         let is_free = attempt.get("slot/a9", "holder").await?.is_none();
         if is_free {
             attempt.write(update("slot/a9").set("holder", container));
@@ -26,6 +26,7 @@ async fn of_two_regions_that_race_for_a_slot_exactly_one_gets_it() {
         let cluster = &demo.cluster;
         cluster.url(&cluster.nodes()[cluster.node_named(name).unwrap()])
     });
-    let (east, west) = tokio::join!(claim(&east, "container/a1"), claim(&west, "container/a2"));
-    assert_ne!(east.unwrap(), west.unwrap());
+    let east = tokio::spawn(async move { claim(&east, "container/a1").await.unwrap() });
+    let west = tokio::spawn(async move { claim(&west, "container/a2").await.unwrap() });
+    assert_ne!(east.await.unwrap(), west.await.unwrap());
 }
