@@ -14,6 +14,7 @@
 | The record? | A third variant where the key scope was. Other transactions keep their bytes and fingerprints. | A new `Command`, which would double every match on it. |
 | Protobuf? | A `Read` with a `search` and no entity, which an older gateway refuses. | A field numbered from 1000, which the codec's one-byte keys cannot hold. |
 | Who refuses other searches? | The gateway, when a search says `for_transaction`. | Each client, which does not know the lists; or the commit, which a run that only reads never makes. |
+| The command line? | `--search` with its position, and each `--hit`. | Fetching the hits itself. A resend could then fail as `too_old`, which says that it had no effect, though the first had committed. |
 | Chains? | The clients refuse a search in a pipelined transaction. | Laying pending values over the hits. A chain follows one entity, and boarders each write another. |
 
 ## Turns
@@ -44,4 +45,4 @@ the search at both positions, and demands exactly the difference as conflicts. T
 - Those who write the attribute without searching are not paused for those who search, so a steady stream of them can starve a searcher.
 - The hits are taken on trust, as a read's position is. A caller who sends only the first page is not told when an entity on a later one leaves.
 - The first search by an attribute indexes up to two seconds of writes on the certifier's thread, and later ones keep up. Neither has been timed at the peak.
-- The benchmark's checker and the audit make no such transactions, and the command line's `transact` has no search.
+- The benchmark's checker and the audit make no such transactions.

@@ -1,5 +1,6 @@
 """Searches inside transactions, through every client and over gRPC."""
 
+import subprocess
 from contextlib import ExitStack
 from multiprocessing.pool import ThreadPool
 from pathlib import Path
@@ -9,7 +10,7 @@ import grpc
 import pytest
 from meridian import Attempt, Invalid, update
 
-from harness import PATIENCE, Cluster, settled
+from harness import BINARY, PATIENCE, Cluster, settled
 from test_scenarios import LANGUAGES, Failed, Scene, driver_command
 from test_standard_tools import call, connect
 
@@ -106,3 +107,26 @@ def test_a_search_is_a_kind_of_read_over_grpc(trucks: Cluster, own: str) -> None
             with pytest.raises(grpc.RpcError) as refused:
                 board("c", empty | mistake)
             assert refused.value.code() == grpc.StatusCode.INVALID_ARGUMENT
+
+
+def test_a_search_is_a_flag_on_the_command_line(trucks: Cluster, own: str) -> None:
+    def board(container: str, *flags: str) -> tuple[int, str]:
+        command = [str(BINARY), "transact", *flags, "--set", f"{own}{container}.truck={own}"]
+        command += ["--timeout-ms=60000", f"--cluster={trucks.file}"]
+        done = subprocess.run(command, capture_output=True, text=True)
+        return done.returncode, done.stdout + done.stderr
+
+    def search(truck: str) -> str:
+        with trucks.client("east", timeout=PATIENCE) as client:
+            found = next(client.search({"truck": truck}, latest=True))
+        return f"--search=truck={truck}@{found.position}"
+
+    empty = search(own)
+    assert board("a", empty)[0] == 0
+    status, printed = board("b", empty)
+    assert status == 3 and f"{own}a" in printed, printed
+    before = search(own), f"--hit={own}a", search(own + "other")
+    assert board("a", *before)[0] == 0
+    assert board("b", *before)[0] == 0, "to write a hit's value again is no conflict"
+    assert board("c", *before)[0] == 3
+    assert board("c", f"--hit={own}a", empty)[0] == 2

@@ -7,8 +7,8 @@ use meridian_api::json;
 use meridian_model::api::IdempotencyKey;
 use meridian_model::query::Filter;
 use meridian_model::{
-    Condition, Edit, Field, Name, Position, Read, RequestId, Selection, Test, Value, WriteIntent,
-    WriteTarget,
+    Condition, Edit, Field, Name, Position, Read, RequestId, SearchRead, Selection, Test, Value,
+    WriteIntent, WriteTarget,
 };
 
 type Parsed<T> = Result<T, String>;
@@ -72,11 +72,23 @@ pub(super) fn idempotency_key(text: &str) -> Parsed<IdempotencyKey> {
 
 /// `ENTITY.ATTRIBUTE@POSITION`, or `ENTITY.*@POSITION`.
 pub(super) fn read(text: &str) -> Parsed<Read> {
-    let seen = text.rsplit_once('@').and_then(|(seen, at)| Some((seen, at.parse().ok()?)));
-    let (seen, position) = seen.ok_or("expected ENTITY.ATTRIBUTE@POSITION")?;
+    let (seen, position) = seen_at(text).ok_or("expected ENTITY.ATTRIBUTE@POSITION")?;
     let Field { entity, attribute } = field(seen)?;
     let attributes = if attribute == "*" { Selection::All } else { Selection::only([attribute]) };
-    Ok(Read { entity, attributes, position: Position(position) })
+    Ok(Read { entity, attributes, position })
+}
+
+/// `ATTRIBUTE=VALUE@POSITION`, with no hits yet.
+pub(super) fn search(text: &str) -> Parsed<SearchRead> {
+    const SHAPE: &str = "ATTRIBUTE=VALUE@POSITION";
+    let (seen, position) = seen_at(text).ok_or_else(|| format!("expected {SHAPE}"))?;
+    let (attribute, wanted) = sides(seen, SHAPE)?;
+    Ok(SearchRead::new(attribute.into(), present(wanted)?, position, Vec::new()))
+}
+
+fn seen_at(text: &str) -> Option<(&str, Position)> {
+    let (seen, at) = text.rsplit_once('@')?;
+    Some((seen, Position(at.parse().ok()?)))
 }
 
 /// `ENTITY.ATTRIBUTE`, a comparison, and a value.

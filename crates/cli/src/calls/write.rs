@@ -3,11 +3,12 @@
 use std::collections::BTreeSet;
 use std::io;
 
+use clap::error::ErrorKind;
 use clap::{ArgMatches, Args, Command, FromArgMatches};
 use meridian_api::json::Endpoint;
 use meridian_client::{Client, Error};
 use meridian_model::api::{self, Ack, Call, CallResponse};
-use meridian_model::{Condition, Key, Name, Read, Transaction, Value, WriteIntent};
+use meridian_model::{Condition, Key, Name, Read, SearchRead, Transaction, Value, WriteIntent};
 
 use super::repeats::{IdArgs, Origin};
 use super::{ConnectionArgs, syntax};
@@ -48,6 +49,7 @@ Examples:
   meridian transact --read slot/8.holder@812 --set slot/8.holder=container/3
   meridian transact --if slot/8.holder=null --set '[container/3.slot].holder=null' \\
       --set slot/8.holder=container/3 --set container/3.slot=slot/8
+  meridian transact --search truck=truck/1@812 --hit container/1 --set container/3.truck=truck/1
   meridian transact - < transaction.json";
 
 #[derive(clap::Args)]
@@ -69,6 +71,12 @@ struct TransactionParts {
     /// Reject the transaction if this was written after that position; ENTITY.* is the whole entity
     #[arg(long, value_name = "FIELD@POSITION", value_parser = syntax::read)]
     read: Vec<Read>,
+    /// Reject it unless this search still finds just the hits that it found at that position
+    #[arg(long, value_name = "ATTRIBUTE=VALUE@POSITION", value_parser = syntax::search)]
+    search: Vec<SearchRead>,
+    /// A hit of the --search before it
+    #[arg(long, value_name = "ENTITY")]
+    hit: Vec<Key>,
     /// Decline the transaction unless this holds; also != < <= > >=, and null is absent
     #[arg(long = "if", value_name = "FIELD=VALUE", value_parser = syntax::condition)]
     conditions: Vec<Condition>,
@@ -91,8 +99,9 @@ struct PartsInOrder(Transaction);
 
 impl FromArgMatches for PartsInOrder {
     fn from_arg_matches(matches: &ArgMatches) -> Result<Self, clap::Error> {
-        let TransactionParts { read, conditions, set, add, copy, remove } =
+        let TransactionParts { read, search, hit, conditions, set, add, copy, remove } =
             TransactionParts::from_arg_matches(matches)?;
+        let searches = with_hits(search, hit, matches)?;
         let flags = [("set", set), ("add", add), ("copy", copy)].into_iter();
         let mut edits =
             Vec::from_iter(flags.flat_map(|(flag, writes)| {
@@ -104,12 +113,29 @@ impl FromArgMatches for PartsInOrder {
             edits.sort_by_key(|(index, _)| *index);
         }
         let writes = remove.into_iter().chain(edits.into_iter().map(|(_, write)| write)).collect();
-        Ok(Self(Transaction { reads: read, conditions, writes, ..Default::default() }))
+        Ok(Self(Transaction { reads: read, searches, conditions, writes, ..Default::default() }))
     }
 
     fn update_from_arg_matches(&mut self, matches: &ArgMatches) -> Result<(), clap::Error> {
         Self::from_arg_matches(matches).map(|parts| *self = parts)
     }
+}
+
+fn with_hits(
+    mut searches: Vec<SearchRead>,
+    hits: Vec<Key>,
+    matches: &ArgMatches,
+) -> Result<Vec<SearchRead>, clap::Error> {
+    let indices = |flag| matches.indices_of(flag).into_iter().flatten();
+    for (index, hit) in indices("hit").zip(hits) {
+        let earlier = indices("search").zip(&mut searches).filter(|(at, _)| *at < index);
+        let (_, search) = earlier.last().ok_or_else(|| {
+            clap::Error::raw(ErrorKind::MissingRequiredArgument, "--hit must follow its --search")
+        })?;
+        search.hits.push(hit);
+    }
+    searches.iter_mut().for_each(|search| search.hits.sort_unstable());
+    Ok(searches)
 }
 
 impl Args for PartsInOrder {
