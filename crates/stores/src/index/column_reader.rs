@@ -188,7 +188,8 @@ impl ColumnReader<'_> {
         loop {
             let (shared, after) = (self.index.retained(self.view)?, last.take());
             let recent = shared.recent.as_of(self.view.at);
-            let postings = recent.visible_after(recent.postings(term), |it| it.change, after);
+            let postings = recent.postings(term);
+            let postings = postings.range(recent.visible_after(postings, |it| it.change, after));
             self.view.meter.spend(ITEM_WORK + EXAMINE_WORK * postings.len().min(step(&shared)))?;
             for posting in postings.take(step(&shared)) {
                 if self.is_current(&shared, recent, *posting)? {
@@ -261,20 +262,25 @@ impl ColumnReader<'_> {
             let (shared, after) = (self.index.retained(self.view)?, last.take());
             let (recent, meter) = (shared.recent.as_of(self.view.at), self.view.meter);
             let until = meter.spent() + (STEP * EXAMINE_WORK) as u64;
-            let values = recent.values_after(after).take(step(&shared));
-            meter.spend(SCAN_WORK * values.len())?;
-            for it in values {
-                last = Some(it.posting.change);
-                if !self.among.contains(it.posting.entity.into()) {
-                    continue;
+            let (values, mut left) = (&shared.recent.values, recent.values_after(after));
+            left.end = left.end.min(left.start + step(&shared));
+            'step: while !left.is_empty() {
+                let candidates = values.take_run(&mut left, sink.span());
+                meter.spend(ITEM_WORK + SCAN_WORK * candidates.len())?;
+                for it in candidates.into_iter().map(|nth| &values.held()[nth]) {
+                    if !self.among.contains(it.posting.entity.into()) {
+                        continue;
+                    }
+                    meter.spend(EXAMINE_WORK)?;
+                    if sink.wants(it.sort_key()) && self.is_current(&shared, recent, it.posting)? {
+                        sink.take(it.posting.entity.into(), it.sort_key())?;
+                    }
+                    if meter.spent() >= until {
+                        last = Some(it.posting.change);
+                        break 'step;
+                    }
                 }
-                meter.spend(EXAMINE_WORK)?;
-                if sink.wants(it.sort_key()) && self.is_current(&shared, recent, it.posting)? {
-                    sink.take(it.posting.entity.into(), it.sort_key())?;
-                }
-                if meter.spent() >= until {
-                    break;
-                }
+                last = Some(values.held()[left.start - 1].posting.change);
             }
             if last.is_none() {
                 return Ok(());
@@ -321,7 +327,11 @@ impl ColumnReader<'_> {
             self.view.meter.spend(CHECK_WORK)?;
             let known = spans.get(nth).copied().flatten();
             let mut span = known.unwrap_or(Span::ALL).intersect(wanted);
-            if let Some((sketch, codes)) = sketch.as_ref().filter(|_| !span.is_empty()) {
+            // The sink is asked again before the block is read. Asking now saves sifting it.
+            if span.is_empty() || (known.is_some() && !sink.wants_block(&entities, span)?) {
+                continue;
+            }
+            if let Some((sketch, codes)) = &sketch {
                 let unread = changed.zip(sink.matches());
                 span = span.intersect(self.sift(&entities, sketch, codes, unread)?);
             }

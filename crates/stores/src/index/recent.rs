@@ -4,15 +4,16 @@
 //! those of one entity and column are chained together. So a position is just a count of changes,
 //! and a change is *current* there if it is among them and its successor is not.
 
-use std::collections::{BTreeMap, VecDeque, vec_deque};
+use std::collections::{BTreeMap, VecDeque};
+use std::ops::Range;
 
 use meridian_model::{Position, UnorderedMap};
-use smallvec::SmallVec;
 
 use super::change_log::LoggedChange;
 use super::columns::IndexColumns;
 use super::lexicon::{ChangeNumber, Lexicon, Posting, Postings};
 use super::page::{Bitmap, PostingList, Superseded};
+use super::recent_values::{RecentValue, RecentValues};
 use super::rows::{ColumnId, DocId, RowLayout, ShortDocId, Zone};
 use crate::Term;
 use crate::terms::OrderedTerm;
@@ -28,22 +29,6 @@ const LIST_EFFORT: usize = 256;
 /// What a change takes in `latest`, on average.
 const LATEST_BYTES: usize = 8;
 
-/// An ordered value's memory beyond its bytes, most of which it takes while it is being flushed.
-const VALUE_BYTES: usize = 128;
-
-/// The value that a change gave to an ordered column. Few are alike, so they skip the lexicon.
-pub(super) struct RecentValue {
-    pub(super) posting: Posting,
-    /// Never [cut](OrderedTerm::Cut).
-    term: SmallVec<[u8; 16]>,
-}
-
-impl RecentValue {
-    pub(super) fn sort_key(&self) -> &[u8] {
-        OrderedTerm::parse(&self.term).expect("it is an ordered term").1
-    }
-}
-
 struct ColumnChange {
     position: Position,
     entity: ShortDocId,
@@ -53,7 +38,6 @@ struct ColumnChange {
     next: u32,
 }
 
-#[derive(Default)]
 pub(super) struct RecentChanges {
     chunks: VecDeque<Vec<ColumnChange>>,
     /// The number of the first change of the first chunk.
@@ -64,14 +48,18 @@ pub(super) struct RecentChanges {
     /// By column: the end of each entity's chain.
     latest: Vec<UnorderedMap<ShortDocId, ChangeNumber>>,
     lexicon: Lexicon,
-    /// In the order of their changes.
-    values: VecDeque<RecentValue>,
-    values_bytes: usize,
+    pub(super) values: RecentValues,
     /// The pages include every change through here, so any of those that are still held are ignored.
     pub(super) flushed: Position,
 }
 
 impl RecentChanges {
+    pub(super) fn new(layout: RowLayout, flushed: Position) -> Self {
+        let (chunks, origin, skipped, len, latest, lexicon) = Default::default();
+        let values = RecentValues::new(layout);
+        Self { chunks, origin, skipped, len, latest, lexicon, values, flushed }
+    }
+
     pub(super) fn len(&self) -> usize {
         self.len
     }
@@ -80,7 +68,7 @@ impl RecentChanges {
     pub(super) fn bytes(&self) -> usize {
         self.len * (size_of::<ColumnChange>() + LATEST_BYTES)
             + self.lexicon.bytes()
-            + self.values_bytes
+            + self.values.bytes()
     }
 
     /// Adds changes, in log order. Their doc ids must be [short](ShortDocId).
@@ -114,10 +102,7 @@ impl RecentChanges {
             let add = |term: &Term| match OrderedTerm::parse(term.as_bytes()) {
                 None => self.lexicon.add(term, posting),
                 Some((OrderedTerm::Cut, _)) => {}
-                Some(_) => {
-                    self.values_bytes += VALUE_BYTES + term.as_bytes().len();
-                    self.values.push_back(RecentValue { posting, term: term.as_bytes().into() });
-                }
+                Some(_) => self.values.push(posting, term.as_bytes()),
             };
             columns.terms(column, value, &mut scratch, add);
         }
@@ -170,9 +155,7 @@ impl RecentChanges {
             self.origin = self.origin.wrapping_add(CHUNK as u32);
         }
         let first = self.first();
-        while let Some(value) = self.values.pop_front_if(|it| rank(it.posting.change, first) < 0) {
-            self.values_bytes -= VALUE_BYTES + value.term.len();
-        }
+        self.values.forget(|posting| rank(posting.change, first) < 0);
     }
 
     /// Prunes up to `count` of the first `terms` terms, from the last. Returns how many are left.
@@ -254,28 +237,25 @@ impl<'a> AsOf<'a> {
 
     /// The postings within the snapshot, including stale ones.
     pub(super) fn visible(self, postings: &Postings) -> impl Iterator<Item = Posting> {
-        self.visible_after(postings, |it| it.change, None).copied()
+        postings.range(self.visible_after(postings, |it| it.change, None)).copied()
     }
 
-    /// The same for any list in the order of its changes, from where an earlier step stopped.
+    /// Their indexes, for any list in the order of its changes, from where an earlier step stopped.
     pub(super) fn visible_after<T>(
         self,
         list: &VecDeque<T>,
         change: impl Fn(&T) -> ChangeNumber,
         after: Option<ChangeNumber>,
-    ) -> vec_deque::Iter<'_, T> {
+    ) -> Range<usize> {
         let (first, from, len) = (self.recent.first(), self.from as isize, self.len as isize);
         let edge = |nth: isize| list.partition_point(|it| rank(change(it), first) < nth);
         let start = after.map_or(from, |after| (rank(after, first) + 1).clamp(from, len));
-        list.range(edge(start)..edge(len))
+        edge(start)..edge(len)
     }
 
-    /// The values of every ordered column, including stale ones.
-    pub(super) fn values_after(
-        self,
-        after: Option<ChangeNumber>,
-    ) -> vec_deque::Iter<'a, RecentValue> {
-        self.visible_after(&self.recent.values, |it| it.posting.change, after)
+    /// The indexes of the values of every ordered column, including stale ones.
+    pub(super) fn values_after(self, after: Option<ChangeNumber>) -> Range<usize> {
+        self.visible_after(self.recent.values.held(), |it| it.posting.change, after)
     }
 
     /// Visits the column's entities in up to `count` of the first `left` changes. Returns how many
@@ -335,7 +315,7 @@ impl<'a> AsOf<'a> {
         effort: &mut usize,
     ) -> bool {
         let ZoneDelta { superseded, added, terms, values, changes } = delta;
-        *values = self.recent.values.len().min(*values);
+        *values = self.recent.values.held().len().min(*values);
         (*terms, *changes) = (self.recent.lexicon.len().min(*terms), self.len.min(*changes));
         let offset_of = |entity: ShortDocId| {
             Some(layout.split(entity.into())).filter(|at| at.0 == zone).map(|at| at.1)
@@ -358,7 +338,8 @@ impl<'a> AsOf<'a> {
         }
         let visible = self.from as isize..self.len as isize;
         while *values > 0 && *effort > 0 {
-            let (RecentValue { posting, term }, mut cost) = (&self.recent.values[*values - 1], 1);
+            let (RecentValue { posting, term }, mut cost) =
+                (&self.recent.values.held()[*values - 1], 1);
             if let Some(offset) = offset_of(posting.entity)
                 && visible.contains(&rank(posting.change, self.recent.first()))
                 && let Some(column) = self.current(*posting)
@@ -402,7 +383,8 @@ mod tests {
             recent.as_of(Position(15)).gather(delta, RowLayout::TINY, 0, &mut effort)
         };
         for steps in 0..35 {
-            let (mut recent, mut delta) = <(RecentChanges, ZoneDelta)>::default();
+            let mut recent = RecentChanges::new(RowLayout::TINY, Position::ZERO);
+            let mut delta = ZoneDelta::default();
             recent.record(&records, &IndexColumns::new(&attributes));
             assert!((0..steps).all(|_| !gather(&recent, &mut delta, 1)));
             recent.forget(5);
@@ -427,8 +409,10 @@ mod tests {
 
     #[test]
     fn numbers_may_wrap() {
-        let mut recent =
-            RecentChanges { origin: ChangeNumber::MAX - CHUNK as u32, ..RecentChanges::default() };
+        let mut recent = RecentChanges {
+            origin: ChangeNumber::MAX - CHUNK as u32,
+            ..RecentChanges::new(RowLayout::TINY, Position::ZERO)
+        };
         let records = (1..=3 * CHUNK).map(|nth| {
             let value = Some(ValueRef::String(["even", "odd"][nth % 2]));
             LoggedChange { position: Position(nth as u64), entity: 7, column: 0, value }

@@ -55,6 +55,11 @@ impl RowLayout {
         1 << (self.zone_bits - 3).min(8)
     }
 
+    /// How many [recent values](super::recent_values) are sorted together.
+    pub(super) fn run_length(self) -> usize {
+        1 << (self.zone_bits - 4).min(12)
+    }
+
     /// The zone's blocks that have any of the first `entities` doc ids.
     pub(super) fn blocks(self, zone: Zone, entities: DocId) -> impl Iterator<Item = Range<DocId>> {
         let ids = self.join(zone, 0)..self.join(zone + 1, 0).min(entities);

@@ -5,13 +5,13 @@ use std::collections::BTreeMap;
 use meridian_model::query::{
     Filter, Hit, Query, QueryAnswer, QueryBudget, QueryError, Search, Sort,
 };
-use meridian_model::{Changes, Key, KeyScope, Name, Position, Value};
+use meridian_model::{Changes, Key, KeyScope, LogTime, Name, Position, Value, ValueRef};
 use meridian_stores::{AnswerError, QueryMeter, Store, Tuning};
 use rand::RngExt;
 use rand::seq::IndexedRandom;
 
 use crate::world::{INDEXED, IndexWorld, ORDERED, ask, digest, ordered_spec};
-use crate::{IndexCopy, tuned};
+use crate::{IndexCopy, common, tuned};
 
 /// The world's numbers are all small and whole.
 fn comparable(value: &Value) -> (u8, i64, &[u8]) {
@@ -218,4 +218,21 @@ fn the_first_sorted_hits_and_a_count_fit_a_light_budget_once_the_blocks_are_know
     let half = Search { filters: vec![("size".into(), Filter::AtLeast(50_000.into()))], ..held };
     let counted = ask_lightly(Search { count: true, ..half });
     assert!(matches!(counted, Err(AnswerError::Query(QueryError::OverBudget(_)))));
+}
+
+#[test]
+fn a_sort_passes_over_unflushed_values_on_a_light_budget() {
+    let store = IndexCopy::of(ordered_spec(Tuning::default())).store;
+    let size = |number: i64| number * 7_919 % 100_003;
+    let key = |number: i64| format!("thing/{number}");
+    let write = |number| vec![common::set(&key(number), "plain", ValueRef::Integer(size(number)))];
+    common::apply(&*store, LogTime::ZERO, (0..98_400).map(write)).unwrap();
+    while store.compact(None).unwrap() {}
+
+    let search = Search { sort: Some(Sort::ascending("plain")), ..Search::default() };
+    let query = Query::Select { search: search.into(), after: None, limit: 1 };
+    let meter = QueryMeter::new(QueryBudget::Light);
+    let answer = store.answer_under(&meter, store.applied().position, &query).unwrap();
+    let QueryAnswer::Selected { hits, .. } = answer else { panic!("{answer:?}") };
+    assert_eq!(hits[0].key, key(0));
 }
