@@ -12,6 +12,7 @@ import threading
 from contextlib import suppress
 from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
 from pathlib import Path
+from typing import Self
 
 import boto3
 import psycopg
@@ -20,7 +21,7 @@ from botocore.config import Config
 from botocore.exceptions import BotoCoreError, ClientError
 
 from harness import Port, Process, eventually
-from tools import seaweedfs
+from tools import pgbouncer, seaweedfs
 
 
 def postgres_programs():
@@ -92,6 +93,27 @@ class Postgres(Process):
         self.signal(signal.SIGQUIT)
         self.child.wait()
         shutil.rmtree(self.folder)
+
+
+class PgBouncer(Process):
+    """At its defaults, but for `settings`."""
+
+    def __init__(self, postgres: Postgres, *settings: str) -> None:
+        self.port = Port()
+        file, users = postgres.folder / f"{self.port.number}.ini", postgres.folder / "users"
+        users.write_text('"meridian" ""\n')
+        lines = ["[databases]", f"* = host=127.0.0.1 port={postgres.port.number}", "[pgbouncer]"]
+        lines += ["listen_addr = 127.0.0.1", f"listen_port = {self.port.number}"]
+        lines += ["unix_socket_dir =", "auth_type = trust", f"auth_file = {users}", *settings]
+        file.write_text("\n".join([*lines, ""]))
+        for path in file, users:
+            path.chmod(0o644)
+        user = ["--user", "nobody"] if os.geteuid() == 0 else []
+        super().__init__([pgbouncer(), *user, file], file.with_suffix(".log"))
+
+    def start(self) -> Self:
+        super().start().until_logged("process up")
+        return self
 
 
 class S3(Process):

@@ -28,7 +28,7 @@ from harness import (
     settled,
     state,
 )
-from servers import Postgres
+from servers import PgBouncer, Postgres
 
 MAIN = ["gateway", "hub"]
 MAIN += [f"{kind}/{n}" for kind in ["stripe", "kv", "index", "archive", "stream"] for n in (0, 1)]
@@ -401,6 +401,20 @@ def test_a_url_may_name_certificates_as_for_psql(tables, stack, tmp_path):
     small.describe(small.nodes)
     stack.enter_context(misnamed).until_logged("not valid for name")
     assert stack.enter_context(plain).child.wait(60) == 1 and plain.logged("sslmode=verify-full")
+
+
+def test_it_works_through_pgbouncer_and_notices_a_dropped_schema(tables, stack, tmp_path):
+    def through(*settings: str) -> str:
+        pooler = stack.enter_context(PgBouncer(tables.postgres, *settings))
+        return tables.url.replace(f":{tables.postgres.port.number}/", f":{pooler.port.number}/")
+
+    small = Small(tmp_path, stack, through()).found().grow()
+    assert tables.at(small.client().write(update("a").set(n=1))) == {"a": {"n": 1}}
+
+    url = through("ignore_startup_parameters = options") + "?options=-csearch_path%3Dother"
+    misled = small.add("misled", roles=["kv/0"], postgres=url)
+    small.describe(small.nodes)
+    stack.enter_context(misled).until_logged("dropped the URL's search_path")
 
 
 def test_a_frozen_server_is_left_for_the_next_in_the_url(tables, stack, tmp_path):

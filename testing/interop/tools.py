@@ -64,6 +64,14 @@ def nginx() -> str:
     return unpacked("nginx", "apt-get download nginx")
 
 
+def pgbouncer() -> str:
+    """Its libraries are installed, under whatever names this release of Debian gives them."""
+    libraries = "apt-cache depends pgbouncer | awk '/ Depends: lib/ { print $2 }'"
+    return unpacked(
+        "pgbouncer", f"apt-get install -y --no-upgrade $({libraries}) && apt-get download pgbouncer"
+    )
+
+
 def conda_forge(program: str, *packages: str) -> Path:
     """For what Debian lacks, or has too old a release of."""
     home = TOOLS / packages[0].partition("=")[0]
@@ -132,4 +140,4 @@ def browser_page(**screen):
 
 
 if __name__ == "__main__":
-    print(chromium(), promtool(), seaweedfs(), nginx(), go(), npm(), maven())
+    print(chromium(), promtool(), seaweedfs(), nginx(), pgbouncer(), go(), npm(), maven())

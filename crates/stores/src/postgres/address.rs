@@ -65,8 +65,8 @@ impl PgUrl {
         Ok(Self { config, tls })
     }
 
-    /// In the order in which to try them. The URL's own options override `options`.
-    pub(super) fn hosts(&self, options: &str) -> Result<Vec<Arc<PgHost>>> {
+    /// In the order in which to try them.
+    pub(super) fn hosts(&self) -> Result<Vec<Arc<PgHost>>> {
         let all = &self.config;
         let (names, addresses, ports) = (all.get_hosts(), all.get_hostaddrs(), all.get_ports());
         let count = names.len().max(addresses.len());
@@ -74,7 +74,6 @@ impl PgUrl {
         ensure!(ports.len() <= 1 || ports.len() == count, "give one port, or one for each host");
         let host = |nth: usize| {
             let mut config = without_hosts(all);
-            config.options(format!("{options} {}", all.get_options().unwrap_or_default()));
             match names.get(nth) {
                 Some(Host::Tcp(name)) => config.host(name),
                 Some(Host::Unix(folder)) => config.host_path(folder),
@@ -97,6 +96,7 @@ fn without_hosts(all: &Config) -> Config {
     let mut config = Config::new();
     all.get_user().map(|it| config.user(it));
     all.get_password().map(|it| config.password(it));
+    all.get_options().map(|it| config.options(it));
     all.get_dbname().map(|it| config.dbname(it));
     all.get_application_name().map(|it| config.application_name(it));
     all.get_keepalives_interval().map(|it| config.keepalives_interval(it));
@@ -116,6 +116,10 @@ fn without_hosts(all: &Config) -> Config {
 impl PgHost {
     fn timeout(&self) -> Duration {
         self.config.get_connect_timeout().copied().unwrap_or(TIMEOUT)
+    }
+
+    pub(super) fn names_schema(&self) -> bool {
+        self.config.get_options().is_some_and(|it| it.contains("search_path"))
     }
 
     /// Gives the client, and the task that drives its socket.

@@ -13,14 +13,21 @@ use tokio_postgres::types::ToSql;
 use tokio_postgres::{Client, Row, RowStream, Statement};
 
 use super::address::PgHost;
+use super::row::column;
 use crate::{Result, StoreError};
 
 /// The URL's own options override these. A statement is planned once, perhaps while the table is
 /// empty, so it must use the indexes whatever the statistics say. Some statements read a whole
 /// shard, so none has a time limit.
-pub(super) const OPTIONS: &str = "-c search_path=meridian -c client_min_messages=warning -c jit=off \
-    -c statement_timeout=0 \
-    -c enable_seqscan=off -c enable_hashjoin=off -c enable_mergejoin=off -c enable_bitmapscan=off";
+/// They are not sent as startup options, which PgBouncer refuses.
+const DEFAULTS: &str = "SELECT set_config(name, wanted, false) FROM pg_settings JOIN (VALUES
+        ('search_path', 'meridian'), ('client_min_messages', 'warning'), ('jit', 'off'),
+        ('statement_timeout', '0'), ('enable_seqscan', 'off'), ('enable_hashjoin', 'off'),
+        ('enable_mergejoin', 'off'), ('enable_bitmapscan', 'off')
+    ) AS defaults (name, wanted) USING (name) WHERE source <> 'client'";
+
+const SESSION: &str = "SELECT pg_backend_pid() AS backend, source = 'client' AS has_own_schema
+    FROM pg_settings WHERE name = 'search_path'";
 
 /// A commit must be durable, since the log is trimmed behind it; and a setting of the session's own
 /// outlasts a reload of the server's. `pg_temp` is searched last, so that a caller of
@@ -45,6 +52,8 @@ pub(crate) struct PgConnection {
     host: Arc<PgHost>,
     socket: AbortHandle,
     prepared: BTreeMap<&'static str, Statement>,
+    /// The id of the server's process that has this session's settings.
+    pub(super) backend: i32,
 }
 
 /// A stream of rows, with backpressure on the server.
@@ -57,14 +66,24 @@ impl PgConnection {
         for host in hosts.iter().cloned() {
             match block_on(host.connect()) {
                 Ok((client, socket)) => {
-                    let connection = Self { client, host, socket, prepared: BTreeMap::new() };
-                    connection.run(SETTINGS)?;
-                    return Ok(connection);
+                    let prepared = BTreeMap::new();
+                    return Self { client, host, socket, prepared, backend: 0 }.set_up();
                 }
                 Err(error) => failures.push(format!("{error:#}")),
             }
         }
         Err(unreachable(anyhow!(failures.join("; "))))
+    }
+
+    fn set_up(mut self) -> Result<Self> {
+        let session = wait(&self.host, self.client.query_typed_one(SESSION, &[]))?;
+        self.backend = column(&session, "backend")?;
+        if self.host.names_schema() && !column::<bool>(&session, "has_own_schema")? {
+            let why = "a pooler has dropped the URL's search_path; use a database for each region";
+            return Err(unreachable(anyhow!(why)));
+        }
+        self.run(&format!("{DEFAULTS}; {SETTINGS}"))?;
+        Ok(self)
     }
 
     pub(crate) fn run(&self, statements: &str) -> Result<()> {

@@ -13,11 +13,13 @@ const HAZARDS: &str = "SELECT string_agg(remedy, ', and ') AS remedies FROM (
         WHERE current_setting(name) <> safe
     UNION ALL SELECT format('run ALTER TABLE %s SET LOGGED', relname) FROM pg_class
         WHERE oid IN (to_regclass('versions'), to_regclass('shards')) AND relpersistence <> 'p'
+    UNION ALL SELECT 'set pool_mode = session in its pooler' WHERE pg_backend_pid() <> $1
     ) AS hazards (remedy)";
 
 /// Call it in every transaction that claims or advances a shard: a reload changes these settings.
 pub(super) fn require_durable(conn: &mut PgConnection) -> Result<()> {
-    let row = conn.row(HAZARDS, &[])?.expect("an aggregate gives a row");
+    let backend = conn.backend;
+    let row = conn.row(HAZARDS, &[&backend])?.expect("an aggregate gives a row");
     match column::<Option<&str>>(&row, "remedies")? {
         None => Ok(()),
         Some(remedies) => Err(StoreError::Unreachable(format!(

@@ -32,7 +32,7 @@ use meridian_model::{Cluster, ClusterId, Format, FormatRegistry, Peer, Shard, St
 use meridian_protocol::BootId;
 
 use self::address::{PgHost, PgUrl};
-use self::connection::{OPTIONS, PgConnection};
+use self::connection::PgConnection;
 use self::ranges::RangeChecksums;
 use crate::{Store, StoreError, StoreSpec};
 
@@ -64,7 +64,7 @@ impl PgShard {
         if let Ok(password) = std::env::var("PGPASSWORD") {
             url.config.password(password);
         }
-        let database = url.hosts(OPTIONS).with_context(malformed)?;
+        let database = url.hosts().with_context(malformed)?;
         let shards = cluster.file().shards.of(StoreKind::Kv);
         Ok(Some(Self { database, cluster: cluster.id(), node, shard, shards }))
     }

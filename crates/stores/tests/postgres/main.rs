@@ -145,3 +145,31 @@ fn verifying_a_large_entity_takes_work_in_proportion_to_its_size() {
     let blocks: u64 = count("blocks_fetched").parse().unwrap();
     assert!(blocks < 25 * ROWS, "{blocks} blocks of the primary key were read");
 }
+
+#[test]
+fn a_write_does_not_walk_the_rows_that_an_old_snapshot_keeps() {
+    const WRITES: u64 = 300;
+    let disk = StoreDisk::real();
+    let store = disk.open(&common::spec(StoreKind::Kv, Tuning::default())).unwrap();
+    let write = |n: u64| {
+        let write = common::set("hot", "n", ValueRef::Integer(n as i64));
+        common::apply(&*store, LogTime::ZERO, [vec![write]]).unwrap();
+    };
+    write(0);
+    let snapshot = store.checkpoint().unwrap().unwrap();
+    (1..WRITES).for_each(write);
+
+    // The server publishes a connection's counts when that ends, one relation at a time.
+    drop((snapshot, store));
+    let count = |of: &str, name: &str| -> u64 {
+        disk.sql(&format!("SELECT pg_stat_get_{of}('{name}'::regclass)")).parse().unwrap()
+    };
+    while count("numscans", "versions_pkey") < WRITES || count("tuples_updated", "shards") < WRITES
+    {
+        std::thread::sleep(std::time::Duration::from_millis(50));
+    }
+    for key in ["versions_pkey", "shards_pkey"] {
+        let entries = count("tuples_returned", key);
+        assert!(entries < 10 * WRITES, "{entries} entries of {key} were read");
+    }
+}
