@@ -60,7 +60,20 @@ Among 10 million shipments under load, the p99 was a copy's first two sorts, and
 | count of a range, 668,000 | 1,218 (two calls) | 32 / 55 |
 | any ten, unsorted | | 6 / 10 |
 
-The aim of 25 ms at p99 is still missed. The estimate had been about 15, and what is left has not been profiled. A sort still passes over every candidate's code and every unflushed value,
-so it slows as those pile up between flushes, and it starts again each time that it outgrows a budget.
+That missed the aim of 25 ms at p99. The estimate had been about 15.
 
-The nodes took 8.88 cores in the run before, and 9.38 in the run after. The control with no ordered attribute was cut off before its report.
+## Sorted runs, and ties before codes
+
+A profile put two thirds of the ten most overdue in two passes: over every unflushed value, and over every candidate's code. Both were waiting for memory.
+
+One index by itself, with 10 million entities and 700,000 unflushed writes. Each is the fastest of 40 calls on a busy machine, in ms.
+
+| | ten most overdue | ten last due | ten least overdue | count of a range |
+|---|---|---|---|---|
+| before | 37 | 24 | 36 | 41 |
+| A block that can only tie is dropped before its codes are read; values and changes are prefetched | 25 | 28 | 35 | 36 |
+| The first of those; each run of 4,096 unflushed values is sorted as it fills | 13 | 11 | 22 | 38 |
+
+Only the first column has ties. Prefetching gained nothing in the others, so it was dropped: the misses are in the bitmap of candidates, at one for each value. Sorting reads fewer values instead, for two bytes each.
+
+About half of what is left is the bitmap of the status, which a count takes too.

@@ -1,15 +1,41 @@
-# Three mismatches with other tools that are left
+# The last mismatches with other tools
 
-**PgBouncer** refuses the startup options that a PostgreSQL copy sends. [pgbouncer.patch](pgbouncer.patch) sets them after connecting, and takes the join out of the statement whose plan for a new table is slow.
-The copy's 54 tests pass with it. But its own test, through PgBouncer 1.18, timed out in one run of six, because it started a node before the pooler listened. It needs to wait for that; the patch is not in.
+## PgBouncer
 
-**A long `REPEATABLE READ` reader** still slows the copy's writer: from 165 to 675 µs a write within five minutes, with one write in twenty to a hot key. Probably each lookup walks that key's dead index entries.
+It refuses startup options, so a copy now sets them after connecting. Told to ignore them, it had silently put the tables in `public`; a copy whose URL names a schema now notices that, and stops.
+In any mode but `session` the settings would not follow the copy, so each transaction checks that its server process is the one that it set up.
 
-**A Rust closure that borrows** cannot be given to `transact` inside `tokio::spawn`. On a small model, with Rust 1.95:
+## A long `REPEATABLE READ` reader
+
+While a reader holds a snapshot, PostgreSQL keeps every dead row, and its indexes lead through them. We had blamed the hot key alone. But the shard's own row is hotter, since it changes at every apply.
+
+The writer's CPU for each write, at 1,000 writes a second with one in twenty to a hot key. One run each, on a busy machine.
+
+| | at first | after five minutes |
+|---|---|---|
+| before | 184 µs, after a minute at up to 2,432 on a new table's plan | 688 µs |
+| `since` ends the primary key, and the newest row is taken first; the shard's row is found by its `ctid` | 98 | 211 |
+| and that row is locked, and then updated once instead of twice | 92 | 176 |
+
+The first two changes were not measured apart. Garbage collection now also starts from its last horizon; that matters only after five minutes, and was not measured.
+
+It still grows. By reading, what is left is the scan of `shards` for another shard on a lost branch, which guards against a wrong answer and so runs at every apply. An index on `position` would end HOT updates, and
+the primary key's uniqueness check would then walk the same rows. The rows of a split entity are still walked too. An existing table keeps its old key, since rebuilding that would lock out its readers.
+
+## A Rust closure that borrows
+
+It cannot be given to `transact` inside `tokio::spawn`. On a small model, with Rust 1.95:
 
 | bound | outcome |
 |---|---|
-| `AsyncFnMut` or `AsyncFn`, with or without `move` | "implementation of `Send` is not general enough" |
-| `AsyncFnOnce + Clone` | It compiles. But released closures that change their captures would fail to compile, or silently lose those changes between runs. |
-| An adapter from that to `AsyncFnMut` | Not `Send` either. |
-| A second method with that bound, sharing the loop through a private trait | It compiles, and breaks nobody. Not built. |
+| `AsyncFnMut` or `AsyncFn`, called by reference | "implementation of `Send` is not general enough" |
+| The same, through a helper that takes `&mut F` as an `AsyncFnOnce`, or boxed by the caller | It does not compile either. |
+| `AsyncFnOnce + Clone` | It compiles. But a closure that changes its captures would silently lose those changes between runs. |
+| `AsyncFn + Clone`, with each clone called as an `AsyncFnOnce` | Chosen. It compiles, and refuses such a closure. |
+
+As the bound of `transact` itself, that would break released callers who count their runs. So it is a second method, `transact_borrowing`.
+
+## An expired root
+
+Nodes ignore a root's dates, as `webpki` does, so they now only warn. To refuse it would stop a cluster whose own clients still work. There is no parser of certificates among the dependencies,
+so the root's date is read by giving it to the verifier as a leaf.
