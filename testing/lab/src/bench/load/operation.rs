@@ -6,7 +6,7 @@ use std::time::{Duration, Instant};
 use meridian_client::PreparedRequest;
 use meridian_freight::{EntityKind, FreightEntity, Zipfian};
 use meridian_model::api::{Ack, At, Call, Code, PlainWrite, Reply};
-use meridian_model::{Position, Selection, limits};
+use meridian_model::{Position, Selection, durations, limits};
 use rand::{RngExt, SeedableRng};
 use rand_pcg::Pcg64Mcg;
 use tokio::time::{sleep, sleep_until};
@@ -15,7 +15,7 @@ use super::{SHED, SharedStats};
 use crate::bench::caller::RecordingClient;
 use crate::bench::schedule::{Operation, ScheduledOperation};
 use crate::bench::tally::{LatencyClass, LoadTally, OperationSample, WorkCounts};
-use crate::bench::workload::{RunPlan, UpdatesSpec};
+use crate::bench::workload::{RunPlan, UpdatesSpec, Workload};
 use crate::lock;
 
 const OWN_WRITE_SHARE: f64 = 0.1;
@@ -123,13 +123,14 @@ impl RunningOperation {
         arrival: ScheduledOperation,
     ) -> Self {
         let due = context.stats.began() + arrival.due;
-        let (class, timeout) = match arrival.operation {
-            Operation::Write => (LatencyClass::Update, limits::DEFAULT_TIMEOUT),
-            Operation::Cold => (LatencyClass::Cold, context.plan.deadline()),
-            Operation::Hot => (LatencyClass::Hot, context.plan.deadline()),
-            Operation::Get => (LatencyClass::Get, limits::DEFAULT_TIMEOUT),
-            Operation::Search => (LatencyClass::Search, limits::DEFAULT_TIMEOUT),
-            Operation::History => (LatencyClass::History, limits::DEFAULT_TIMEOUT),
+        let Workload { updates, transactions, reads, .. } = &context.plan.workload;
+        let (class, timeout_ms) = match arrival.operation {
+            Operation::Write => (LatencyClass::Update, updates.deadline_ms),
+            Operation::Cold => (LatencyClass::Cold, transactions.deadline_ms),
+            Operation::Hot => (LatencyClass::Hot, transactions.deadline_ms),
+            Operation::Get => (LatencyClass::Get, reads.deadline_ms),
+            Operation::Search => (LatencyClass::Search, reads.deadline_ms),
+            Operation::History => (LatencyClass::History, reads.deadline_ms),
         };
         Self {
             context: Arc::clone(context),
@@ -137,7 +138,7 @@ impl RunningOperation {
             arrival,
             rng: Pcg64Mcg::seed_from_u64(arrival.seed),
             due,
-            deadline: due + timeout,
+            deadline: due + durations::seconds(timeout_ms / 1e3),
             is_shed: false,
             class,
             work: WorkCounts::default(),

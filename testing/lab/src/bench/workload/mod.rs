@@ -62,6 +62,8 @@ pub struct UpdatesSpec {
     pub ack: Ack,
     #[serde(default = "one")]
     pub writes_per_call: usize,
+    #[serde(default = "default_deadline_ms")]
+    pub deadline_ms: f64,
 }
 
 fn one() -> usize {
@@ -111,6 +113,8 @@ pub struct ReadsSpec {
     /// Watches that each follow one shipment.
     #[serde(default)]
     pub watchers: u64,
+    #[serde(default = "default_deadline_ms")]
+    pub deadline_ms: f64,
 }
 
 /// Multiplies rates for a while. Bursts that overlap multiply each other.
@@ -184,6 +188,7 @@ impl Workload {
             ("updates.attributes_per_s", updates.attributes_per_s, 1e12),
             ("updates.zipf", updates.zipf, 100.0),
             ("updates.on_hot_containers", updates.on_hot_containers, 1.0),
+            ("updates.deadline_ms", updates.deadline_ms, MOST_SECONDS * 1e3),
             ("transactions.per_s", transactions.per_s, 1e12),
             ("transactions.hot_share", transactions.hot_share, 1.0),
             ("transactions.hot_zipf", transactions.hot_zipf, 100.0),
@@ -196,6 +201,7 @@ impl Workload {
             ("reads.gets_per_s", reads.gets_per_s, 1e12),
             ("reads.searches_per_s", reads.searches_per_s, 1e12),
             ("reads.histories_per_s", reads.histories_per_s, 1e12),
+            ("reads.deadline_ms", reads.deadline_ms, MOST_SECONDS * 1e3),
         ];
         numbers.extend(regions.share.iter().map(|share| ("regions.share", *share, 1.0)));
         numbers.extend(regions.round_trip_ms.iter().map(|ms| ("regions.round_trip_ms", *ms, 1e4)));
@@ -237,7 +243,9 @@ impl Workload {
             "transactions.entities must be a range within 2 to {}",
             limits::ENTITIES - 1
         );
+        ensure!(self.updates.deadline_ms > 0.0, "updates.deadline_ms must be above 0");
         ensure!(self.transactions.deadline_ms > 0.0, "transactions.deadline_ms must be above 0");
+        ensure!(self.reads.deadline_ms > 0.0, "reads.deadline_ms must be above 0");
         Ok(())
     }
 

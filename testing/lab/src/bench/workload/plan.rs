@@ -116,10 +116,6 @@ impl RunPlan {
         self.depots.iter().chain(&self.dispatchers).sum::<u64>() + self.subscribers + self.watchers
     }
 
-    pub fn deadline(&self) -> Duration {
-        durations::seconds(self.workload.transactions.deadline_ms / 1e3)
-    }
-
     /// Those that start before the load ends.
     pub fn faults(&self) -> impl Iterator<Item = &ScheduledFault> {
         self.workload.faults.iter().filter(|fault| fault.at_s < self.duration.as_secs_f64())
