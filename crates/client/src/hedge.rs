@@ -4,7 +4,7 @@
 //! means that the delay lies behind the gateway, where any other gateway would meet it too. If no
 //! pong comes in the time of a few reads, a second gateway is dialled, and the client goes on with
 //! whichever answers first. So a client never moves because it ran late itself, nor to a gateway
-//! that is no better.
+//! that is no better. An overloaded gateway is not even pinged: it is slow, and so are the others.
 //!
 //! Plain writes and watches are never hedged. They finish on the link that they have, and later
 //! ones use the new link.
@@ -111,7 +111,7 @@ impl Hedger {
         link: &GatewayLink,
         mut pause: Duration,
     ) {
-        while self.probe(routes, link).await == PingResult::Answered {
+        while link.is_overloaded() || self.probe(routes, link).await == PingResult::Answered {
             pause *= 2;
             sleep(pause).await;
         }

@@ -155,6 +155,24 @@ async fn a_gateway_that_has_said_that_it_is_overloaded_is_not_soon_given_up_for_
     assert_eq!(current(&cluster, &client).await, busy);
 }
 
+/// Each ping would cost it as much as a refusal, and each dial would cost another a handshake.
+#[tokio::test]
+async fn an_overloaded_gateway_is_neither_pinged_nor_left_for_a_slow_read() {
+    let (cluster, config) = start().await;
+    let client = Client::new(config);
+    let busy = current(&cluster, &client).await;
+    let refusal = Error::new(Code::Overloaded, "busy").retry_after(ms(60_000));
+    cluster.set([busy], GatewayBehaviour::Refusing(refusal));
+    client.get("e").await.unwrap_err();
+    cluster.set([busy], GatewayBehaviour::Frozen);
+    let pings = cluster.state().pings;
+    let (gateway, ()) = tokio::join!(current(&cluster, &client), async {
+        sleep(ms(800)).await;
+        cluster.thaw(busy);
+    });
+    assert_eq!((gateway, cluster.state().pings), (busy, pings));
+}
+
 #[tokio::test]
 async fn a_new_client_stays_with_a_gateway_that_is_merely_busy() {
     let (cluster, config) = start().await;

@@ -538,4 +538,15 @@ impl Error {
     pub fn retry_after(self, wait: Duration) -> Self {
         Self { retry_after: Some(wait), ..self }
     }
+
+    /// Names the resource that a refused call lacked. That is documented as the end of the message.
+    #[must_use]
+    pub fn for_lack_of(self, resource: impl std::fmt::Display) -> Self {
+        Self { message: format!("{} (resource: {resource})", self.message), ..self }
+    }
+
+    /// What [`Self::for_lack_of`] has named.
+    pub fn lacked_resource(&self) -> Option<&str> {
+        self.message.rsplit_once(" (resource: ")?.1.strip_suffix(')')
+    }
 }

@@ -8,6 +8,7 @@ mod driver;
 mod probe;
 #[cfg(test)]
 mod tests;
+mod throttle;
 
 use std::collections::BTreeMap;
 use std::sync::{Arc, Mutex};
@@ -25,6 +26,7 @@ use tokio::time::Instant;
 pub(crate) use self::access::Access;
 pub(crate) use self::probe::PingResult;
 use self::probe::PingState;
+use self::throttle::{Throttle, ThrottledKind};
 use crate::lock;
 
 /// Room for most requests, so that their buffer is allocated once.
@@ -35,6 +37,9 @@ const BATCH_THRESHOLD: usize = 48;
 /// The time between such batches. Plain writes can afford more, as the gateway batches them anyway.
 const WRITE_BATCH_DELAY: Duration = Duration::from_millis(4);
 const BATCH_DELAY: Duration = Duration::from_millis(1);
+
+/// A gateway counts as overloaded for this long after such a refusal.
+const OVERLOADED_FOR: Duration = Duration::from_secs(5);
 
 /// An older stamp is not given to a new request, which might then be taken for a forgotten one.
 const STAMP_LIFE: Duration = Duration::from_secs(60);
@@ -114,11 +119,19 @@ struct LinkState {
     /// The tag of the latest request. It starts at that of a ping, which no request may have.
     last_tag: u64,
     /// By tag. A request stays here until it is answered, even if its caller stops waiting.
-    unanswered: BTreeMap<u64, oneshot::Sender<GatewayAnswer>>,
+    unanswered: BTreeMap<u64, UnansweredRequest>,
+    /// Indexed by [`ThrottledKind`].
+    throttles: [Throttle; 3],
     probe: PingState,
     /// When the gateway last refused a call for overload.
     overloaded: Option<Instant>,
     driver: Option<Waker>,
+}
+
+struct UnansweredRequest {
+    kind: Option<ThrottledKind>,
+    timeout: Duration,
+    caller: oneshot::Sender<GatewayAnswer>,
 }
 
 /// The right to send one request.
@@ -157,6 +170,11 @@ impl GatewayLink {
         lock(&self.shared.state).unanswered.len()
     }
 
+    /// Such a gateway is likely to be slow, and the others as busy.
+    pub(crate) fn is_overloaded(&self) -> bool {
+        lock(&self.shared.state).is_overloaded(Instant::now())
+    }
+
     pub(crate) fn is(&self, other: &Self) -> bool {
         Arc::ptr_eq(&self.shared, &other.shared)
     }
@@ -170,8 +188,8 @@ impl GatewayLink {
 }
 
 impl<'a> SendPermit<'a> {
-    /// If this fails, nothing was sent. The future fails if the link closes before the answer
-    /// comes.
+    /// If this fails, nothing was sent: the request is invalid, the link has closed, or its [`throttle`]
+    /// says [`Code::Overloaded`]. The future fails if the link closes before the answer comes.
     pub(crate) fn send(
         self,
         request: &CallRequest,
@@ -182,6 +200,8 @@ impl<'a> SendPermit<'a> {
         if let Some(error) = &state.why_closed {
             return Err((**error).clone());
         }
+        let kind = ThrottledKind::of(&request.call);
+        kind.map_or(Ok(()), |kind| state.throttles[kind as usize].check())?;
         let tag = state.last_tag + 1;
         let delay = match request.call {
             _ if SESSION_REQUESTS - shared.permits.available_permits() < BATCH_THRESHOLD => {
@@ -195,7 +215,10 @@ impl<'a> SendPermit<'a> {
         frames::put_request(tag, request, timeout, &mut state.outgoing)?;
         let (sender, answer) = oneshot::channel();
         state.last_tag = tag;
-        state.unanswered.insert(tag, sender);
+        state
+            .unanswered
+            .insert(tag, UnansweredRequest { kind, timeout: request.timeout, caller: sender });
+        kind.inspect(|kind| state.throttles[*kind as usize].on_sent());
         state.batch_delay = if is_sooner { delay } else { state.batch_delay };
         let driver = state.driver.take_if(|_| is_sooner);
         drop(state);
@@ -206,6 +229,12 @@ impl<'a> SendPermit<'a> {
     }
 }
 
+impl LinkState {
+    fn is_overloaded(&self, at: Instant) -> bool {
+        self.overloaded.is_some_and(|refused| at < refused + OVERLOADED_FOR)
+    }
+}
+
 impl LinkShared {
     fn mark_up(&self) {
         lock(&self.state).phase = LinkPhase::Up;
@@ -213,19 +242,21 @@ impl LinkShared {
     }
 
     fn answer(&self, tag: u64, body: &[u8]) {
-        let Some(caller) = lock(&self.state).unanswered.remove(&tag) else { return };
+        let request = lock(&self.state).unanswered.remove(&tag);
+        let Some(UnansweredRequest { kind, timeout, caller }) = request else { return };
         self.permits.add_permits(1);
         let answer = frames::read_answer(body);
+        let mut state = lock(&self.state);
+        kind.inspect(|kind| state.throttles[*kind as usize].on_answer(&answer, timeout));
         match &answer {
-            Err(error) if error.code == Code::Overloaded => {
-                lock(&self.state).overloaded = Some(Instant::now());
-            }
+            Err(error) if error.code == Code::Overloaded => state.overloaded = Some(Instant::now()),
             // The stamp may be what was wrong.
-            Err(_) | Ok(CallResponse { stamp: None, .. }) => lock(&self.state).stamp = None,
+            Err(_) | Ok(CallResponse { stamp: None, .. }) => state.stamp = None,
             Ok(CallResponse { stamp: Some(stamp), .. }) => {
-                lock(&self.state).stamp = Some((*stamp, Instant::now()));
+                state.stamp = Some((*stamp, Instant::now()));
             }
         }
+        drop(state);
         // The caller may have stopped waiting.
         let _ = caller.send(answer);
     }
