@@ -1,6 +1,6 @@
 # commits-collapse
 
-**Since [the one flow control](../reported-capacity.md):** a burst of transactions in a flood of writes gets about three quarters of the stores' capacity in its worst 3 s, where it got 47%. On one simulated core it still gets only about half. The runs that showed a slow recovery have not been repeated, so that stays listed. The rest of this page describes the code before it.
+**Since [the one flow control](../reported-capacity.md), and [its changes for shared cores](../three-times-capacity.md):** the tests that were expected to fail pass. What is left is in that last entry. The rest of this page describes the code before both.
 
 ## How it showed
 At two to three times a cluster's capacity, commits fell from 6,900 a second to almost none, and could stay low for a minute after the load had dropped.

@@ -1,6 +1,7 @@
 //! Shares each resource's usable rate among a region's gateways.
 //!
 //! Classes are served in order, after each has had a small floor, and each aims at a queue of its own.
+//! On the cores only those aims set them in order.
 //! Within a class, shares are max-min fair: among regions, and then among a region's gateways. What a class could have had, and did
 //! not ask for, is divided equally too, so that a gateway can start on a new load before its demand
 //! has been heard.
@@ -14,7 +15,8 @@ use serde::{Deserialize, Serialize};
 
 use crate::{Capacity, Class, Shared, Usage};
 
-pub(crate) type ByClass<T> = [T; Class::ALL.len()];
+/// In the order of [`Class::ALL`].
+pub type ByClass<T> = [T; Class::ALL.len()];
 pub(crate) type ByShared<T> = [T; Shared::ALL.len()];
 
 /// So much a second of each shared resource, for each class.
@@ -67,8 +69,10 @@ pub struct ResourceStatus {
 
 #[derive(Debug)]
 pub struct Allocator {
-    /// What each class may use together with those above it.
+    /// What each class may use together with those above it; or of the cores, by itself.
     capacities: ByShared<ByClass<Capacity>>,
+    /// What each class has lately had of the cores, in a second.
+    served: ByClass<u32>,
     gateways_at_home: usize,
     gateways: usize,
 }
@@ -79,6 +83,7 @@ impl Allocator {
             capacities: Shared::ALL.map(|resource| {
                 Class::ALL.map(|class| Capacity::new(resource.profile(cluster, class)))
             }),
+            served: ByClass::default(),
             gateways_at_home: cluster.gateways(home).len(),
             gateways: cluster.regions().map(|region| cluster.gateways(region).len()).sum(),
         }
@@ -89,6 +94,11 @@ impl Allocator {
         let old = std::mem::replace(self, Self::new(cluster, home)).capacities;
         let pairs = self.capacities.as_flattened_mut().iter_mut().zip(old.as_flattened());
         pairs.for_each(|(new, old)| new.inherit(old));
+    }
+
+    /// Divides what the cores have done in this round among the classes.
+    pub fn note_served(&mut self, served: ByClass<u32>) {
+        self.served = served;
     }
 
     /// Runs one round, and returns a grant for each gateway at `home`. Those are their demands, and
@@ -107,17 +117,22 @@ impl Allocator {
             let demand = |class| move |rates: &Rates| f64::from(rates[(resource, class)]);
             let wanted = Class::ALL.map(|class| regions.iter().map(demand(class)).sum::<f64>());
             let usage = usage(resource);
-            let mut so_far = 0.0;
             let capacities = &mut self.capacities[resource as usize];
-            for (capacity, wanted) in capacities.iter_mut().zip(wanted) {
-                so_far += wanted;
-                capacity.renew(usage.unwrap_or_default(), usage.map_or(0.0, |_| so_far));
-            }
-            let shares = among_classes(capacities.each_ref(), wanted);
+            let shares = match resource {
+                Shared::Cores => class_by_class(capacities, usage, self.served, wanted),
+                _ => {
+                    let mut so_far = 0.0;
+                    for (capacity, wanted) in capacities.iter_mut().zip(wanted) {
+                        so_far += wanted;
+                        capacity.renew(usage.unwrap_or_default(), usage.map_or(0.0, |_| so_far));
+                    }
+                    among_classes(capacities.each_ref(), wanted)
+                }
+            };
             let users = if resource.is_regional() { self.gateways_at_home } else { self.gateways };
-            for (class, Share { share, spare }) in Class::ALL.into_iter().zip(shares) {
+            for (class, Share { share, spare, floor }) in Class::ALL.into_iter().zip(shares) {
                 // So a modest caller beside a flood does not wait for its demand to be heard.
-                let least = capacities[class as usize].floor() / users as f64;
+                let least = floor / users as f64;
                 let for_region = fair_level(share, regions.iter().map(demand(class)));
                 let level = fair_level(for_region, home.values().map(demand(class)));
                 for (rates, wanted) in granted.iter_mut().zip(home.values().map(demand(class))) {
@@ -138,8 +153,14 @@ impl Allocator {
     }
 
     pub fn status(&self, resource: Shared) -> ResourceStatus {
-        let capacity = self.capacity(resource);
-        ResourceStatus { resource, capacity: capacity.get() as u32, usage: capacity.usage() }
+        let own = self.capacity(resource);
+        let (mut capacity, mut usage) = (own.get() as u32, own.usage());
+        if resource == Shared::Cores {
+            let all = self.capacities[resource as usize].each_ref();
+            usage.done = all.map(|it| it.usage().done).into_iter().fold(0, u32::saturating_add);
+            capacity = capacity.saturating_add(usage.done - own.usage().done);
+        }
+        ResourceStatus { resource, capacity, usage }
     }
 
     fn capacity(&self, resource: Shared) -> &Capacity {
@@ -152,13 +173,15 @@ pub(crate) struct Share {
     pub share: f64,
     /// How much more the class would have had, if it had asked.
     pub spare: f64,
+    /// What it has whatever the others want.
+    floor: f64,
 }
 
 pub(crate) fn among_classes(
     capacities: ByClass<&Capacity>,
     wanted: ByClass<f64>,
 ) -> ByClass<Share> {
-    let floors = capacities.map(Capacity::floor);
+    let floors = capacities.map(|it| it.floor_of(it.usable()));
     let mut given: f64 = floors.iter().zip(wanted).map(|(floor, wanted)| floor.min(wanted)).sum();
     std::array::from_fn(|class| {
         let (floor, wanted) = (floors[class], wanted[class]);
@@ -166,7 +189,30 @@ pub(crate) fn among_classes(
         let most = floor.max(capacities[class].usable() - given);
         let share = wanted.min(most);
         given += share;
-        Share { share, spare: most - share }
+        Share { share, spare: most - share, floor }
+    })
+}
+
+/// Steers each class by what it alone has been `served`, so only their targets set them in order.
+///
+/// Most transactions begin with a read, which takes a seventh of their work. If reads had what
+/// transactions leave, any error in that would come back sevenfold.
+fn class_by_class(
+    capacities: &mut ByClass<Capacity>,
+    usage: Option<Usage>,
+    served: ByClass<u32>,
+    wanted: ByClass<f64>,
+) -> ByClass<Share> {
+    std::array::from_fn(|class| {
+        let (capacity, wanted) = (&mut capacities[class], wanted[class]);
+        let own = usage.map(|usage| Usage { done: served[class], ..usage });
+        // A read that is let in may begin a transaction, and is wasted if that must be refused.
+        let is_read = class == Class::Read as usize;
+        let renew = if is_read { Capacity::renew_near_use } else { Capacity::renew };
+        renew(capacity, own.unwrap_or_default(), usage.map_or(0.0, |_| wanted));
+        let floor = capacity.floor_of(usage.map_or(0.0, |usage| usage.done.into()));
+        let most = floor.max(capacity.usable());
+        Share { share: wanted.min(most), spare: (most - wanted).max(0.0), floor }
     })
 }
 

@@ -25,6 +25,8 @@ const GROWTH: f64 = 1.3;
 const FIRST_STEP: f64 = 0.01;
 /// Batches grow with the load, so a resource may be tried at this multiple of what has been measured.
 const BEYOND_MEASURED: f64 = 1.15;
+/// The same for a whole thread. What it does can then double in about a second.
+const BEYOND_USE: f64 = 1.25;
 /// A resource that is less busy than this shows nothing of its capacity.
 const IDLE_BELOW: f64 = 0.2;
 
@@ -97,6 +99,22 @@ impl Capacity {
         }
     }
 
+    /// As [`Self::renew`], but while its thread is mostly busy the estimate stays just above what it does,
+    /// as in TCP's congestion window validation. A burst is then held back before its queue is heard of.
+    pub(crate) fn renew_near_use(&mut self, usage: Usage, wanted: f64) {
+        let steady = self.estimate.min(wanted);
+        self.renew(usage, wanted);
+        let lately = self.usage();
+        if lately.is_mostly_busy() && wanted >= self.profile.least {
+            let most = BEYOND_USE * f64::from(lately.done) / lately.busy_share().min(1.0);
+            self.estimate = self.estimate.min(most.max(steady));
+        }
+        // A step that grew this near to the target would pass it, and the rate would swing.
+        if self.queue() > self.profile.target / 2 {
+            self.step = FIRST_STEP;
+        }
+    }
+
     /// The most that it can do in a second, as far as is known.
     pub fn get(&self) -> f64 {
         self.estimate
@@ -111,8 +129,8 @@ impl Capacity {
     }
 
     /// See [`Profile::floor`].
-    pub(crate) fn floor(&self) -> f64 {
-        self.profile.least.max(self.profile.floor * self.usable())
+    pub(crate) fn floor_of(&self, whole: f64) -> f64 {
+        self.profile.least.max(self.profile.floor * whole)
     }
 
     /// Its standing queue.

@@ -24,7 +24,7 @@ pub mod work;
 
 use std::time::Duration;
 
-pub use allocator::{Allocator, Grant, Rates, ResourceStatus};
+pub use allocator::{Allocator, ByClass, Grant, Rates, ResourceStatus};
 pub use bucket::Bucket;
 pub use capacity::{Capacity, Profile};
 pub use resource::{Class, Resource, Shared};

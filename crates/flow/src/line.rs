@@ -120,7 +120,7 @@ impl Lines {
             (local.answered, local.usage) = Default::default();
             local.capacity.renew(Usage { done, ..usage }, wanted.iter().sum());
             let shares = among_classes([&local.capacity; _], wanted);
-            for (line, Share { share, spare }) in local.lines.iter_mut().zip(shares) {
+            for (line, Share { share, spare, .. }) in local.lines.iter_mut().zip(shares) {
                 line.bucket.set_rate(now, share + spare);
             }
         }

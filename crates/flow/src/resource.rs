@@ -30,7 +30,7 @@ impl Class {
 #[serde(rename_all = "snake_case")]
 pub enum Shared {
     /// The processors that gateways share with other roles. Every call needs them, so this is where
-    /// plain writes yield to reads.
+    /// plain writes yield to reads, and reads to transactions.
     Cores,
     /// The threads of the hubs that lead.
     Hubs,
@@ -67,20 +67,16 @@ impl Shared {
 
     /// The queue that a class may cause. Each yields before those above it feel any limit.
     pub fn target_delay(self, class: Class) -> Duration {
-        let [bulk, write, urgent] = match self {
-            Self::Cores => [25, 50, 300],
-            Self::Hubs => [50, 80, 120],
-            Self::Stripes | Self::KvApply => [25, 50, 120],
-            Self::IndexApply => [100, 120, 400],
-            Self::ConflictWindow => [0; 3],
-            Self::Link => [400; 3],
-            Self::BulkLink => [50; 3],
+        let by_class: [u64; Class::ALL.len()] = match self {
+            Self::Cores => [300, 100, 50, 25],
+            Self::Hubs => [120, 120, 80, 50],
+            Self::Stripes | Self::KvApply => [120, 120, 50, 25],
+            Self::IndexApply => [400, 400, 120, 100],
+            Self::ConflictWindow => [0; _],
+            Self::Link => [400; _],
+            Self::BulkLink => [50; _],
         };
-        Duration::from_millis(match class {
-            Class::Bulk => bulk,
-            Class::Write => write,
-            Class::Read | Class::Transaction => urgent,
-        })
+        Duration::from_millis(by_class[class as usize])
     }
 
     /// The starting rates are a few times what the planner gives one thread. The least are small parts
@@ -89,7 +85,10 @@ impl Shared {
         let (stripes, shards) = (cluster.stripes().len(), |kind| cluster.shards(kind).len());
         let gateways = cluster.regions().map(|it| cluster.gateways(it).len()).sum::<usize>();
         let (start, least) = match self {
-            Self::Cores => (1e6 * gateways as f64, 300.0 * gateways as f64),
+            Self::Cores => {
+                let each = if class == Class::Read { 60.0 } else { 300.0 };
+                (1e6 * gateways as f64, each * gateways as f64)
+            }
             Self::Hubs => (200e3, 250.0),
             Self::Stripes => (200e3 * stripes as f64, 500.0),
             Self::KvApply => (200e3 * shards(StoreKind::Kv) as f64, 25.0),
@@ -102,8 +101,13 @@ impl Shared {
             Self::BulkLink => (16e6, 2e6),
         };
         let is_timed = !matches!(self, Self::Cores | Self::Hubs | Self::Stripes);
-        // To refuse a write and its retries takes nearly as much of a core as to serve it.
-        let floor = if (self, class) == (Self::Cores, Class::Write) { 0.3 } else { CLASS_FLOOR };
+        let floor = match (self, class) {
+            // To refuse a write and its retries takes nearly as much of a core as to serve it.
+            (Self::Cores, Class::Write) => 0.3,
+            // Their part of a usual load, so a queue that they did not cause holds up few of them.
+            (Self::Cores, Class::Read) => 0.12,
+            _ => CLASS_FLOOR,
+        };
         let deepest_cut = if class < Class::Write { 0.5 } else { 0.25 };
         Profile {
             target: self.target_delay(class),

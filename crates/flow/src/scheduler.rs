@@ -48,6 +48,10 @@ impl Claim {
         }
     }
 
+    pub fn class(&self) -> Class {
+        self.class
+    }
+
     pub fn amount(&self, resource: Resource) -> f64 {
         self.needs.iter().find(|need| need.line.1 == resource).map_or(0.0, |it| it.amount.into())
     }
@@ -116,7 +120,7 @@ impl Scheduler {
     ) -> Result<Instant, Refusal> {
         let (line, is_light) = (claim.next().line, claim.class != Class::Bulk);
         let most = (self.memory / BYTES_PER_QUEUED_CALL).min(limits::QUEUED_CALLS);
-        if self.lines.get_mut(line).queue.is_full(now, &caller, most, is_light) {
+        if self.lines.get_mut(line).queue.is_full(now, &caller, most, claim.class) {
             return Err(self.turn_away(now, &caller, line));
         }
         self.enqueue_unrefused(now, (id, caller), claim);

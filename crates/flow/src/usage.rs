@@ -37,7 +37,11 @@ impl Usage {
     /// or a disk, and less work would not shorten it.
     #[must_use]
     pub fn queued_only_if_busy(self) -> Self {
-        if self.busy_share() < 0.5 { Self { queue: Duration::ZERO, ..self } } else { self }
+        if self.is_mostly_busy() { self } else { Self { queue: Duration::ZERO, ..self } }
+    }
+
+    pub(crate) fn is_mostly_busy(self) -> bool {
+        self.busy_share() >= 0.5
     }
 }
 

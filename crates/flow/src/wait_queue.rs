@@ -9,19 +9,20 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use meridian_model::api::{Code, Error};
-use meridian_model::durations::{self, Scaled};
-use meridian_model::{Instant, Key};
+use meridian_model::{Instant, Key, durations};
 
 use crate::fair_queue::{FairQueue, Queue};
-use crate::{ROUND, Resource, smooth};
+use crate::{Class, ROUND, Resource, smooth};
 
-/// How long a light call may wait: at first, and once its queue has stood for `STANDING`. As in
+/// How long a light call may wait if its queue [is new](WaitQueue::is_new), and if it has stood. As in
 /// CoDel, a queue that does not drain gains nothing by being long.
 const LONGEST_WAIT: Duration = Duration::from_millis(1_600);
+const STANDING_WAIT: Duration = Duration::from_millis(800);
+/// The work that a queue keeps while it is shedding.
 const SHORTEST_WAIT: Duration = Duration::from_millis(250);
-const STANDING: Duration = Duration::from_secs(9);
 /// A queue stops shedding when it has refused nothing for this long.
 const SHEDDING_FOR: Duration = Duration::from_secs(1);
+const SUSTAINED_AFTER: Duration = Duration::from_secs(2);
 const LONGEST_HINT: Duration = Duration::from_secs(10);
 
 /// Whose share a call comes out of.
@@ -64,7 +65,7 @@ impl From<Refusal> for Error {
             }
             _ => (Code::Overloaded, "the region has more work than it can take"),
         };
-        Self::new(code, format!("{why} (resource: {resource})")).retry_after(retry_after)
+        Self::new(code, why).for_lack_of(resource).retry_after(retry_after)
     }
 }
 
@@ -114,17 +115,23 @@ impl WaitQueue {
 
     /// Whether a call is to be refused at once, if its tenant may queue `most`. A flood cannot keep
     /// out a connection that has nothing queued.
-    pub(crate) fn is_full(&self, now: Instant, caller: &Caller, most: usize, sheds: bool) -> bool {
+    pub(crate) fn is_full(&self, now: Instant, caller: &Caller, most: usize, class: Class) -> bool {
         let Some(own) = self.calls.get(&caller.tenant) else { return false };
-        let is_late = || self.time_per_call() * own.len() as u32 > SHORTEST_WAIT;
-        (own.len() >= most || (sheds && now < self.sheds_until && is_late()))
-            && own.get(&caller.connection).is_some()
+        let is_longer_than = |wait| self.time_per_call() * own.len() as u32 > wait;
+        let is_late = match class {
+            Class::Bulk => false,
+            _ if now < self.sheds_until => is_longer_than(SHORTEST_WAIT),
+            // A read costs little more than its refusal, so its client must hear of a flood soon. A
+            // change's queue may be long only because the log has stalled.
+            Class::Read => !self.is_new(now) && is_longer_than(STANDING_WAIT),
+            Class::Transaction | Class::Write => false,
+        };
+        (own.len() >= most || is_late) && own.get(&caller.connection).is_some()
     }
 
     /// How long a light call that has just joined may wait.
     pub(crate) fn patience(&self, now: Instant) -> Duration {
-        let persistence = (now - self.was_empty).div_duration_f64(STANDING).min(1.0);
-        LONGEST_WAIT - (LONGEST_WAIT - SHORTEST_WAIT).scaled(persistence)
+        if self.is_new(now) { LONGEST_WAIT } else { STANDING_WAIT }
     }
 
     pub(crate) fn push(&mut self, now: Instant, caller: &Caller, id: u64, amount: f64) {
@@ -145,7 +152,7 @@ impl WaitQueue {
         let Some(own) = self.calls.get(&caller.tenant) else { return SHORTEST_WAIT };
         // New callers keep up a sustained flood, so retries are booked at a third of the rate, and late.
         // Or they would keep the queue standing for a whole timeout after it.
-        let is_sustained = now - self.was_empty >= 2 * LONGEST_WAIT;
+        let is_sustained = now - self.was_empty >= SUSTAINED_AFTER;
         let each = self.time_per_call() * if is_sustained { 3 } else { 1 };
         let booked_until = self.booked_until.entry(caller.tenant.clone()).or_default();
         let ahead = (each * own.len() as u32).max(*booked_until - now).max(SHORTEST_WAIT) + each;

@@ -5,7 +5,9 @@
 //!                                 gateway --demand--> hub --grant--> gateway
 //! ```
 
-use meridian_flow::{Rates, Usage};
+use std::time::Duration;
+
+use meridian_flow::{ByClass, Rates, Usage};
 use meridian_model::{HistoryLength, Peer};
 use serde::{Deserialize, Serialize};
 
@@ -25,7 +27,7 @@ pub enum FlowMessage {
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct RegionFlow {
     pub is_open: bool,
-    pub cores: Usage,
+    pub cores: CoresUsage,
     pub hubs: Usage,
     pub stripes: Usage,
     /// `None` if no copy is running.
@@ -49,6 +51,30 @@ pub struct Subscription {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Demand {
     pub rates: Rates,
-    /// The calls that it has served, how busy its thread is, and how late that runs.
-    pub cores: Usage,
+    pub cores: CoresUsage,
+}
+
+/// What one gateway, or all of a region's, see of the [cores](meridian_flow::Shared::Cores).
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct CoresUsage {
+    /// The work of the calls that were served, in a second.
+    pub served: ByClass<u32>,
+    /// As in [`Usage`], for the gateway's thread.
+    pub busy: u16,
+    pub queue: Duration,
+}
+
+impl CoresUsage {
+    pub fn served_by<'a>(all: impl Iterator<Item = &'a ByClass<u32>>) -> ByClass<u32> {
+        let add = |sum: ByClass<u32>, it: &ByClass<u32>| {
+            std::array::from_fn(|class| sum[class].saturating_add(it[class]))
+        };
+        all.fold(ByClass::default(), add)
+    }
+
+    /// Of all classes together.
+    pub fn total(self) -> Usage {
+        let done = self.served.into_iter().fold(0, u32::saturating_add);
+        Usage { done, busy: self.busy, queue: self.queue }
+    }
 }

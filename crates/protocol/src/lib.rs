@@ -26,7 +26,7 @@ mod unpacked;
 pub mod work;
 
 pub use fitness::{Advantage, Fitness, Obstacles};
-pub use flow::{Demand, FlowMessage, RegionFlow, Subscription};
+pub use flow::{CoresUsage, Demand, FlowMessage, RegionFlow, Subscription};
 pub use intervals::{PeerCounts, SendIntervals};
 pub use message::{
     Agreement, AppendResult, CertifierProgress, ConflictProbe, CorrelationId, DenialReason, Detour,

@@ -6,35 +6,38 @@
 
 use std::time::Duration;
 
-use meridian_flow::{BusyShare, Claim, Meter, Resource, Shared, Usage};
+use meridian_flow::{BusyShare, ByClass, Meter, Resource, Shared, Usage};
 use meridian_model::Instant;
 use meridian_model::api::Call;
+use meridian_protocol::CoresUsage;
 
 use super::Task;
 
 #[derive(Default)]
 pub(super) struct CoreUsage {
     pub(super) thread: BusyShare,
-    served: Meter,
+    served: ByClass<Meter>,
     /// How long each of this round's light gets took.
     gets: Vec<Duration>,
 }
 
 impl CoreUsage {
     pub(super) fn on_served(&mut self, now: Instant, task: &Task) {
-        let cores = |claim: &Claim| claim.amount(Resource::Shared(Shared::Cores));
-        self.served.add(task.admitted.as_ref().map_or(0.0, cores));
+        if let Some(claim) = &task.admitted {
+            self.served[claim.class() as usize].add(claim.amount(Resource::Shared(Shared::Cores)));
+        }
         if matches!(task.call, Call::Read { .. }) && !task.is_slow {
             self.gets.push(now - task.proceeded);
         }
     }
 
     /// Ends the round that was `due` to end then.
-    pub(super) fn end_round(&mut self, now: Instant, due: Instant) -> Usage {
+    pub(super) fn end_round(&mut self, now: Instant, due: Instant) -> CoresUsage {
         self.gets.sort_unstable();
         let usual = self.gets.get(self.gets.len() / 2).copied().unwrap_or_default();
         self.gets.clear();
-        let done = self.served.take(now, Duration::ZERO).done;
-        Usage::new(done.into(), self.thread.get(), usual.max(now - due))
+        let served = self.served.each_mut().map(|it| it.take(now, Duration::ZERO).done);
+        let Usage { busy, queue, .. } = Usage::new(0.0, self.thread.get(), usual.max(now - due));
+        CoresUsage { served, busy, queue }
     }
 }

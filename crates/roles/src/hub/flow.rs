@@ -10,7 +10,7 @@ use std::time::Duration;
 
 use meridian_flow::{Allocator, Grant, ROUND, Rates, ResourceStatus, Shared, Usage};
 use meridian_model::{Cluster, Instant, Peer, Region, StoreKind};
-use meridian_protocol::{Demand, FlowMessage, RegionFlow};
+use meridian_protocol::{CoresUsage, Demand, FlowMessage, RegionFlow};
 
 use super::log_usage::LogUsage;
 
@@ -94,13 +94,13 @@ impl FlowControl {
             .retain(|copy, (heard, _)| now - *heard < NO_ROOM_LIFE && cluster.is_serving(*copy));
         self.demands.retain(|_, (heard, _)| now - *heard < REPORT_LIFE);
         self.hubs.retain(|_, (heard, _)| now - *heard < REPORT_LIFE);
-        let at_gateways = || self.demands.values().map(|(_, demand)| demand.cores);
-        let (gateway, kv) =
-            (median(at_gateways()).unwrap_or_default(), self.slowest_shard(StoreKind::Kv));
+        let at_gateways = || self.demands.values().map(|(_, demand)| &demand.cores);
+        let gateway = median(at_gateways().map(|it| it.total())).unwrap_or_default();
+        let kv = self.slowest_shard(StoreKind::Kv);
         // Short of cores, a call waits a little at each of its stages.
         let stages = [gateway, self.log.hubs, self.log.stripes, kv.unwrap_or_default()];
-        let cores = Usage {
-            done: at_gateways().map(|it| it.done).fold(0, u32::saturating_add),
+        let cores = CoresUsage {
+            served: CoresUsage::served_by(at_gateways().map(|it| &it.served)),
             busy: gateway.busy,
             queue: stages.iter().map(|it| it.queue).fold(Duration::ZERO, Duration::saturating_add),
         };
@@ -130,11 +130,17 @@ impl FlowControl {
         let kv = self.kv.choose(open.iter().filter_map(|(hub, (_, it))| Some((**hub, it.kv?))));
         let index =
             self.index.choose(open.iter().filter_map(|(hub, (_, it))| Some((**hub, it.index?))));
+        // Every hub of a region hears from all of its gateways, unless some link is broken.
+        let fullest = regions().filter_map(|hubs| {
+            hubs.iter().map(|(_, (_, it))| &it.cores).max_by_key(|it| it.total().done)
+        });
+        let served = CoresUsage::served_by(fullest.map(|it| &it.served));
+        self.allocator.note_served(served);
         let usage = |resource| match resource {
             Shared::Cores => {
-                let each = || by_region(|it| it.cores).map(Usage::queued_only_if_busy);
-                let done = each().map(|it| it.done).fold(0, u32::saturating_add);
-                median(each()).map(|usage| Usage { done, ..usage })
+                let each = by_region(|it| it.cores.total()).map(Usage::queued_only_if_busy);
+                let done = served.into_iter().fold(0, u32::saturating_add);
+                median(each).map(|usage| Usage { done, ..usage })
             }
             Shared::Hubs => median(by_region(|it| it.hubs)).map(Usage::queued_only_if_busy),
             Shared::Stripes => median(by_region(|it| it.stripes)),

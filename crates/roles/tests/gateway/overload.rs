@@ -334,6 +334,15 @@ fn a_session_that_floods_is_refused_at_once_and_keeps_out_no_other() {
     assert!(others.iter().all(|call| served.contains(call)));
 }
 
+/// Its client can then hold back the rest, long before any read has waited in vain.
+#[test]
+fn a_session_that_floods_with_reads_is_told_within_a_second() {
+    let mut rig = OverloadHarness::new(1, 20);
+    rig.gateway.caller.session = Some(1);
+    rig.flood(&read(["e"]));
+    assert!(!rig.refused.is_empty());
+}
+
 #[test]
 fn a_flood_of_searches_fills_no_other_regions_queue_and_lets_another_tokens_pass() {
     let (mut rig, search) =

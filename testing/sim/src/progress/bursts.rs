@@ -206,9 +206,7 @@ fn one_shared_core_keeps_up_with_its_capacity() {
     });
 }
 
-// Known issue: commits-collapse.
 #[test]
-#[should_panic(expected = "commits collapsed")]
 fn and_serves_most_of_it_throughout_a_burst() {
     tell(1, SimPlan::demo(), async |sim| {
         let seconds = offer_on_one_core(sim, &[(0.5, 2), (3.0, 12)]).await;

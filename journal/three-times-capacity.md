@@ -1,0 +1,84 @@
+# Three times capacity, on shared cores
+
+**The problem.** With [reported capacity](reported-capacity.md), a burst of transactions on one simulated core was served at 53% of capacity in its worst 3 s.
+On 33 machines, [twice the peak](peak-and-twice-the-peak.md) cut acked updates to a third: the gateways' threads went to calls that they refused, and clients dialled again.
+
+## Four causes
+
+1. **Refusals fill the processor.** A refusal costs about a third of a served get, so at three times capacity nothing that a gateway does can leave it 80%. The excess has to stay at the client.
+2. **Slow gateways were pinged, and others dialled.** A ping costs as much as a refusal, and a TLS handshake as much as a dozen calls.
+3. **Reads did not yield.** They had the same target as transactions, and a least rate of 7,700 a second on a core that can commit 2,500. So every transaction made its read, and most were then refused.
+4. **A burst got in before its queue was heard of.** That takes 0.9 s when the cores are full, and let in three seconds of work.
+
+## What was built
+
+- **The Rust client has [a congestion window](../crates/client/src/link/throttle.rs)** for each kind of call, from the first refusal that names a resource. It refuses the excess itself, with hints that it books as a gateway does.
+  An `unknown` within a timeout of under 600 ms counts as a refusal.
+- **It neither pings nor hedges** for 5 s after a refusal, except for a ping after a second of silence.
+- **On the cores, each class is steered by what it alone is served,** and reads aim at a queue of 100 ms, where transactions aim at 300.
+- **While gateways are mostly busy, reads may grow by only a quarter** over what is being served, so they double in about a second.
+- **A standing queue lets a call wait for 0.8 s,** where that shrank from 1.6 s to 0.25. A session that floods with reads is refused as soon as they could not be served in that time.
+  Hints are spread out once a flood has lasted 2 s, and not 3.2, since a shorter queue books less ahead.
+
+## In the simulator
+
+`and_serves_most_of_it_throughout_a_burst` asks for 70% of 2,700 a second. That core can commit about 2,460 when nothing is refused, and about 2,080 beside the refusals of this burst,
+whose callers have no window. So 77% is the most. The test counts a commit in the second in which it *began*, so any second that waits get shorter by is lost too.
+
+| one seed, unless it says | worst 3 s |
+|---|---|
+| before | 53% |
+| reads aim at 100 ms | 53% |
+| and their least rate is a tenth | 53%, swinging between 1,360 and 1,970 a second |
+| and they have a fixed 15% of the total | 55% |
+| with that: reads grow by only half | 62% |
+| with that instead: waits stay at 1.6 s | 67% |
+| each class steered by itself, and waits that stay at 1.6 s | 56% |
+| and reads grow by only half | 73%; but three tests of recovery fail |
+| waits stay at 0.8 s; three seeds | 69 to 71% |
+| and reads grow by only a quarter; three seeds | 71 to 74% |
+| as built, but the step of growth rises near the target too; three seeds | 68 to 72% |
+| **as built;** four runs | **72 to 73%** |
+
+**What failed.** *Giving reads what transactions leave,* as on other resources. A read is a seventh of its transaction's work, so any error came back sevenfold.
+*A fixed share* is stable, but right for only one size of transaction. *Higher targets* make larger batches, and swung more than they gained.
+
+## On processes
+
+[`tools/triple.py`](../tools/triple.py) on a quiet 32-core machine, five clusters at a time, with TLS and tokens, and disks in memory. Nine nodes had two cores, or one for gets and for plain writes.
+Each cell is one run with a burst of 12 s, and none had a breach. It gives the share of capacity in the worst 3 s, and how soon waits were normal.
+A ramp finds the capacity, and stops at the first failures. So over 100% means that larger batches made more room than the ramp found.
+
+The first round had a draft. It lacked the early refusal of reads and the rule for short timeouts, and its reads grew by half and kept only a twentieth.
+
+| | capacity a second | before | the draft | without the client's window | with the old waits, and no limit on growth |
+|---|---|---|---|---|---|
+| read-then-commit | 6,600 | 76%, 7 s | 92%, 8 s | 77%, 7 s | 92%, 7 s |
+| conditions | 6,000 | 136%, 2 s | 118%, 4 s | 127%, 4 s | 132%, 5 s |
+| gets | 19,800 | 58%, 1 s | 73%, 3 s | 62%, 1 s | 58%, 4 s |
+| plain writes | 4,400 | 183%, 1 s | 145%, 6 s | 155%, 4 s | 142%, 5 s |
+| the mix | 0.023 of the peak | 122%, 2 s | 136%, 2 s | 146%, 4 s | 171%, 3 s |
+
+| with timeouts of 300 ms | before | the draft | with targets of 30 to 80 ms |
+|---|---|---|---|
+| read-then-commit | 0%, over 9 s | 1%, over 9 s | 18%, 8 s |
+| conditions | 0%, over 9 s | 0%, over 9 s | 18%, 5 s |
+| gets | 49%, 1 s | 123%, at once | 112%, 1 s |
+| plain writes, by the capacity above | 0% | no capacity was found | 29% |
+| the mix | 48% | 70% | 73% |
+
+- **The window is the gain on processes,** where a read or a get is what is refused. Handshakes fell from 1.8 processor seconds a run to 0.7, and from 1.4 to 0.7 for gets.
+- **Gets lost their first two seconds,** until the first refusal came, and then had over 100%. With short timeouts they were refused at once, and lost none. Hence the early refusal.
+- **Changes with timeouts of 300 ms collapsed,** before and after. The queues that the cluster aims at use up such a timeout, so it admits calls that all end as `unknown`.
+  The benchmark's resends of those then keep the queue standing. Shorter targets swung, and would cost everybody else batches. Hence the rule for short timeouts.
+
+## Cost
+
+- A call outside any session waits 0.8 s in a sustained overload, where it waited 0.25.
+- On busy gateways, reads that rise tenfold at a stroke wait or are refused for about three seconds.
+- A client with a fifth of its gets on an overloaded shard has its other gets held back too. After a stall that is longer than a short timeout, it may send one change at a time for up to 2 s.
+- The client reads the resource from the end of the error's message, which is documented. A field for it would be better.
+
+## Not done
+
+The Python and Go clients have no window. Nothing has been run on many machines since.
