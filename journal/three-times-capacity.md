@@ -82,3 +82,12 @@ The first round had a draft. It lacked the early refusal of reads and the rule f
 ## Not done
 
 The Python and Go clients have no window. Nothing has been run on many machines since.
+
+Four other known issues were looked at, and left. None goes away by moving it into the scheduler.
+
+| issue | why it stays |
+|---|---|
+| a huge text waits | If it went first, it would hold up smaller texts while its gateway saves up for it. That needs a second queue. |
+| a cut takes more text | It is one constant, but that also sets the pace of every first second of text. What the larger backlog costs has still not been measured. |
+| one query holds the slot | Other turns only move the lengths that time out. It needs queries that can be suspended. |
+| a flood of writes delays a bystander | It comes from idle, so there is no use to stay near. With the changes above the bystander still waits about 1.6 s on that slow core. |

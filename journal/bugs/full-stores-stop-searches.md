@@ -1,6 +1,9 @@
 # Writes go on when no copy of a store has room, and then no search is answered
 
-**Since [the one flow control](../reported-capacity.md):** fixed, in the first of the two ways below. Stores report once only their reserve is left, and go on applying until half of that has gone. A disk that something else fills at a stroke gives no such notice: a write taken in the next third of a second still stops that shard's queries until there is room. That stays a known issue. The test of processes waits until writes are refused, so it skips the race. `full_indexes_answer_a_search_though_a_write_came_before_their_report`, in `crates/roles/tests/gateway/positions.rs`, has the state that the race leaves, and is expected to fail. The rest of this page describes the code before it.
+**Since [the one flow control](../reported-capacity.md):** fixed, in the first of the two ways below. Stores report once only their reserve is left, and go on applying until half of that has gone. A disk that something else fills at a stroke gives no such notice, so the second way has been built too: while a shard is full, gateways ask every copy how far it has come, and ask a recent read, search or history there.
+A caller whose bookmark covers a later write is still refused, as promise 4 requires, and that stays a known issue. To end it, a full store would have to go on applying in memory, and not reopen.
+The test of processes waits until writes are refused, so it skips the race. `full_indexes_answer_a_search_though_a_write_came_before_their_report`, in `crates/roles/tests/gateway/positions.rs`, has the state that the race leaves.
+Its hub used to report the full shard without a grant, which no real hub does, so its gateway never heard. The rest of this page describes the code before it.
 
 ## How it showed
 

@@ -8,7 +8,7 @@ use meridian_protocol::CorrelationId;
 use smallvec::SmallVec;
 
 use super::pages::{PageCursor, ResumePoint};
-use super::queries::{QueryOwner, first_budget};
+use super::queries::{QueryOwner, QueryTarget, first_budget};
 use super::reading::{self, Planned, ReadPlan, ShardParts};
 use super::searches;
 use super::timeouts::no_events;
@@ -76,7 +76,34 @@ impl Gateway {
             return Ok(None);
         }
         let at = self.without_waiting(now, task, &plan.1).map_or(at, |earlier| earlier.min(at));
+        let at = self.despite_full_disks(now, task, &plan.1).map_or(at, |earlier| earlier.min(at));
         self.ask(now, task, at, plan)
+    }
+
+    /// Where the stores have stopped for want of room, if the call may be answered there. Writes are
+    /// being refused, but a disk that was filled at a stroke may have had no room for the last few.
+    fn despite_full_disks(
+        &self,
+        now: Instant,
+        task: &Task,
+        parts: &ShardParts,
+    ) -> Option<Position> {
+        let takes_any_position = match &task.call {
+            _ if !self.disk_pressure.has_full_shard => false,
+            // The store has just said that an earlier position is gone.
+            _ if matches!(task.stage, TaskStage::Querying(_)) => false,
+            Call::Search { at, page, search, .. } => {
+                *at == At::Recent && page.is_none() && !search.for_transaction
+            }
+            Call::History { at, page, .. } => *at == At::Recent && page.is_none(),
+            Call::Read { at, .. } => *at == At::Recent,
+            _ => false,
+        };
+        let stopped = parts.iter().filter(|_| takes_any_position).filter_map(|(target, _)| {
+            let QueryTarget::AnyCopy(kind, shard) = *target else { return None };
+            self.queries.copies.stopped_at(now, (kind, shard))
+        });
+        Some(stopped.min()?.max(task.bookmark.position))
     }
 
     /// An earlier position to read at, so as not to wait for the stores, which are a few hops
