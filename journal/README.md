@@ -71,7 +71,7 @@ Triples are east / central / west, in ms. The least that physics allows a commit
 - [ordered-attributes](ordered-attributes.md): ranges, sorting and counts.
 - [searches-in-transactions](searches-in-transactions.md): a search's hits travel to the certifier.
 - [a-go-client](a-go-client.md): its transport, the shared scenarios, and choices for standard tools.
-- [standard-tools-left](standard-tools-left.md): PgBouncer, long SQL readers, and closures that borrow. *Not built.*
+- [standard-tools-left](standard-tools-left.md): PgBouncer, long SQL readers, closures that borrow, and an expired root.
 - [check-of-shards-and-queries](check-of-shards-and-queries.md): the independent check of these, and of reshards and upgrades.
 
 ## Results
@@ -112,6 +112,7 @@ Triples are east / central / west, in ms. The least that physics allows a commit
 - [leadership](leadership.md): one rule moves every leader, and timeouts follow measured round trips. *It supersedes merger's placement and "no relay".*
 - [overload](overload.md): refuse bulk updates first. *Superseded by flow-control.*
 - [flow-control](flow-control.md): stages report their queues, and calls and backlogs get credit by those.
+- [three-times-capacity](three-times-capacity.md): a congestion window in the client, and reads that yield to transactions.
 - [full-disks](full-disks.md): budgets come from the real disk, and a full one is waited out.
 - [trimming-by-growth](trimming-by-growth.md): a log is trimmed, and stores save, when the space is wanted.
 - [memory](memory.md): adding up a node's limits.
@@ -150,6 +151,7 @@ Triples are east / central / west, in ms. The least that physics allows a commit
 - [the-judges-thread](the-judges-thread.md): a verdict waits for memory; a checkpoint in steps; a judge that is behind does less.
 - [write-filter](write-filter.md): a judge asks a screen only when it might find something.
 - [hedged-gets](hedged-gets.md): two copies, a second try within milliseconds, and a feed that hurries for a search.
+- [where-the-cores-go](where-the-cores-go.md): the budget at three tenths of the peak, and a profile-guided build.
 - [cost-of-a-call](cost-of-a-call.md): a call costs the cold memory that it touches.
 - [cold-misses](cold-misses.md): what was left of that, and how little it gave.
 - [fewer-packets](fewer-packets.md): what packets cost between machines, and sending fewer.

@@ -53,3 +53,17 @@ It now vouches, but only if a log did start empty and `status` asks for it. A ne
 `a_machine_joins_takes_a_share…` failed in one run of twelve, and the test was right. A store that is draining no longer counts as hosted, and its folder is not yet a leftover. So when a store's move was a leaver's last,
 one amendment ended that move and removed the node, and nobody told it to delete the folder. Our first guess, made by reading alone, was a silence during a deletion. That was a real gap, but not this one.
 Splitting the assertion and running twelve copies at once showed the cause in a minute. The steward now goes by the node's placed roles.
+
+## Polling took every port
+
+`a_machine_joins_takes_a_share…` failed once more, on another machine, and its message was lost. In that run three tests in turn were given the same pair of ports, and two had waited a minute for it.
+Each admin call opened a connection, which held its port for a minute after it closed, and the tests poll. After 100,000 such connections, none of 200 ports that the kernel gave had a free neighbour.
+That this caused the failure is likely, and not proved. A second guess was wrong: it does no harm if the demo starts a twin of the node that the test has started.
+
+Admin connections now close without lingering, and a new machine's two ports come from below the kernel's range.
+
+| test | connections | most that lingered, before | after |
+|---|---|---|---|
+| `a_dead_worker…` | 21,000 | 7,075 | 1,239 |
+| `a_machine_joins…` | 4,000 | 2,924 | 115 |
+| `large_verdicts…` | 2,500 | 1,385 | 103 |
