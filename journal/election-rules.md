@@ -38,3 +38,4 @@ Each figure is the mean change in the longest wait **without** the rule, and its
 `own_terms`, `deaf` and `kept_request` clearly pay. **`pass_win`, `withdraw_for_fitter` and `ignore_unfit` cost time here.** `outbid` and `rival_sync_wait` were never reached, and no test in `replicas` needs them.
 
 None has been deleted. Those five are the candidates, and have yet to be swept together, on fresh seeds. A sweep of this size cannot see a rule that mends one seed in a thousand.
+`pass_win` and `outbid` come from [such seeds](bugs/far-elections.md), and `rival_sync_wait` acts only on slow disks. So this sweep is too little to delete them on.

@@ -93,3 +93,38 @@ and 1,712 hot transactions went unanswered. These are the longest waits in ms of
 | gateway | **472** | 127 | **348** |
 
 Returns after 30 s cost 166 ms for a hub and 139 for a worker. The three misses were not traced. With rejected transactions, the longest wait was 672.
+
+## Tracing the misses
+
+The same command was run four more times on 32 cores: twice on b06c94e2, and twice on e73fd8be, which has the two fixes below. Those two also printed each slow transaction's sends, the time that it spent at each stage in its gateway,
+and the stalls of a separate process that synced the same disk. None had a breach or a failed cold transaction. The machine waited 77, 13, 82 and 217 s for its host.
+
+| | killed (350): before; after | paused (350) | stopped (200) |
+|---|---|---|---|
+| merger | 267, 255; 258, 251 | 312, 316; 318, 320 | 178, 174; 136, 144 |
+| sequencer | 174, 175; 184, 187 | 311, 309; 309, 309 | 104, 114; 109, 150 |
+| stripe | 268, 283; 273, 280 | 316, 322; 320, 327 | 122, **416**; 109, **671** |
+| key-value | 138, 303; 296, 132 | 187, 114; 117, **419** | 126, 104; 109, 131 |
+| gateway | 318, **413**; 182, 279 | 104, 327; 322, 120 | 112, **253**; 106, **416** |
+
+Returns after 30 s cost 106 to 125 ms in all four. With stalling processes the cold p99 was 88 / 85 / 131 before, and 86 / 81 / 124 after, where the aim is 90 / 90 / 130. Each is one run.
+
+The last three rows are the same three workers, each with a stripe replica, a key-value copy and a gateway. A figure near 280 or 320 mostly says that the victim led the stripe.
+A killed process closes its sockets 110 to 170 ms late, since the kernel frees its memory first. So a kill costs nearly as much as a pause.
+
+| cause | how it showed | what was done |
+|---|---|---|
+| All of a gateway's Rust clients moved to the same other one. | By reading. The Python and Go clients already shuffled. | Each client has its own order. |
+| A stopping gateway is idle, so it answers pings soonest. Clients that hedged moved back to it, were refused, and dialled again. | In traces on a crowded machine, up to twice in one call. | It opens no new session. |
+| A get went to another region, and nothing brought it back. | The 419 and the 416 were each one transaction, whose read waited 322 to 325 ms for a store while one of the shard's two copies was away. A gateway dials a remote store only when it needs one, and the store dials back: up to five round trips. That fits, but the traces do not name the copy. | **Still open.** [A patch](recall-gets.patch), which is not applied, also sends such a get to a local copy once one is ready. With it, the test that is expected to fail passes, and so do the gateway's others. The simulator's have not been run to their end, and it has not been timed. |
+| The one disk that all 33 nodes share stalled as a node started again. | In the 671, every region waited at once, and the other process's syncs took 74, 282 and 169 ms. The 253 also came at a restart, and in every region. | Nothing: separate machines share no disk. |
+
+The first two were not measured apart, and two runs cannot show that they removed the 413 and the earlier 416.
+
+**Wrong guesses.** We suspected that the table of descriptors was growing as clients arrived, but it is grown at the start. We suspected that an idle gateway's grants were too small, but none of the slowest transactions had waited for admission.
+
+**Left as it is.** Clients never go back to a gateway that has returned. So some of the faults in this workload find a gateway with most of its region's clients, and some one with none.
+About 1,700 hot transactions were still unanswered in each run.
+
+**The reviews' scripts** ran on a crowded machine. Those for a silent address and for a stop passed with the two fixes, and that for hanging lookups on b06c94e2. That for a narrow link [failed](bugs/congested-leader.md#not-fixed-yet).
+That for a hub's return showed nothing, since the cluster was overloaded before the pause.

@@ -38,6 +38,9 @@ We then had followers ignore a leader whose round trip was 1 s, or 0.5 s, over t
 
 We took the bug for fixed, on those six seeds. Once other changes had redrawn them, a search of 60 stopped at one more miss. It has not been traced, and the rate has not been measured again.
 
+It also shows on real processes. In the second round of one run of an independent review's script, on b06c94e2 and a crowded machine, central's links were narrowed to 45% of their load and west waited 4.6 s.
+In the two rounds, 354 and 116 MB were in the nodes' send queues after 20 s, and the links then carried 760 and 492 MB where about 93 were due. So something is still sent again while its first copy is queued. That has not been traced.
+
 ## Test
 
 In `testing/sim/src/progress/congestion.rs`, `a_congested_region_that_leads_holds_up_no_other` searches for a miss, and is expected to fail. `a_congested_region_that_leads_seldom_holds_up_another` holds what has been gained.

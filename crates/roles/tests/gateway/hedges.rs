@@ -2,11 +2,12 @@
 //! and how many it sends twice.
 
 use std::collections::BTreeMap;
+use std::time::Duration;
 
 use meridian_model::cluster::{NodeConfig, RoleName};
 use meridian_model::query::EntityState;
 use meridian_model::{Instant, Peer, Shard, StoreKind};
-use meridian_protocol::Role;
+use meridian_protocol::{Input, Role};
 
 use crate::harness::*;
 
@@ -100,4 +101,33 @@ fn a_copy_that_is_seldom_asked_is_avoided_as_soon() {
 fn when_both_are_slow_hedges_stay_within_their_budget() {
     let seen = run(MS, |_, sent| sent + 30 * MS + usual(sent) % 7);
     assert!(seen.p99 <= 31 * MS && seen.hedged <= 15 && seen.remote == 0);
+}
+
+/// A gateway has no connection to a remote store until it needs one, so the first answer takes several round trips.
+#[test]
+#[should_panic(expected = "it stayed abroad")]
+fn a_get_that_has_gone_abroad_is_also_sent_to_a_local_copy_that_recovers() {
+    let mut gateway = gateway();
+    let ask = |gateway: &mut TestGateway| {
+        gateway.hear_hub(progress(1, 0), metadata(None));
+        gateway.call(read(["a"]));
+        gateway.tick().queries
+    };
+    let first = ask(&mut gateway).remove(0);
+    let Peer::Store { region, kind, shard, .. } = first.0 else { unreachable!() };
+    for copy in 0..2 {
+        let lost = Input::Disconnected(Peer::Store { region, kind, shard, copy });
+        gateway.role.step(gateway.now, lost, &mut Vec::new());
+    }
+    let abroad = ask(&mut gateway).remove(0);
+    assert_ne!(abroad.0.region(), REGION);
+
+    gateway.answer(&first, 1, found(&first, &EntityState::default(), 0));
+    let mut later = Vec::new();
+    for _ in 0..30 {
+        gateway.now = gateway.now + Duration::from_millis(1);
+        later.extend(gateway.tick().queries);
+    }
+    later.retain(|it| it.1.correlation_id == abroad.1.correlation_id);
+    assert_eq!(Vec::from_iter(later.iter().map(|it| it.0)), [first.0], "it stayed abroad");
 }
