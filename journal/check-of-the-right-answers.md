@@ -107,6 +107,12 @@ And nothing shows [the merger's needless change of leader](bugs/slow-disks-and-b
 [This patch](reports/outside-audit.patch) is what the outside audit and the tool that cuts the power needed. Unchanged, they make up positions, let the last add win, expect an import at position 0, and never vouch.
 It also restarts promise 19's bound when a region's dates jump together, which is looser than before.
 
+On 217ca13b's code, the tool that cuts the power passed five runs (seeds 35101-35105), and the audit two of three (35001-35003). The third had no wrong answer, and failed on two old assumptions, which the patch now replaces:
+
+- `away_reboot` demanded progress within promise 19's first exception, and saw a stall of 14.3 s. An operator now vouches, and the bound runs from that word.
+  A first version counted the wait for the word too, and failed with 4.6 s, of which 2.2 came after it. The corrected one passed, with 2.5 s.
+- `replaced` gave a node a new address by editing the cluster file. That has no effect once a configuration has been committed, so after a repair `status` dialled the old one. The new machine now takes over the old address.
+
 ## Fresh seeds
 
 On 26c826e2, 19,997 of 20,000 passed, in every family but that of large clusters. None lost data or answered wrongly. Two [hung](bugs/restarted-replica-stays-unregistered.md), and one [passed the bound on stalls](bugs/far-elections.md).

@@ -4,6 +4,7 @@
 
 Seed 240940075 was the one failure in 20,000 fresh seeds on 839fb7da. A region was cut off, and gave two `regional` acks 12 ms apart. The second write's bookmark covered the first.
 The region came back from snapshots of its disks, and the second write entered the log without the first before it. That breaks promise 11.
+It was rare only because of how the simulator took its snapshots. With real processes, and the hubs' copied 0.2 s before the stripes', an independent review saw 12 of 12 clients' writes reordered at the first try.
 
 ## Cause
 
@@ -36,7 +37,8 @@ A rebuilt region needs none of this, since it keeps only what was folded. A powe
 ## Test
 
 [`orphans.rs`](../../testing/sim/src/restarts/orphans.rs) has the stories. With the planted `SealOrphans`, which is the old behaviour, they break promise 11.
-Seeds from 245,000,000 on take the hubs' snapshots first, under a client whose writes each follow the last. 18 of the first 60 orphan a stripe.
+Seeds from 245,000,000 on take the hubs' snapshots first, under a client whose writes each follow the last. About a quarter of them orphan a stripe (69 of 260), and the plant is caught by the fourth.
+The review's run on real processes now passes.
 
 ## Cost
 
