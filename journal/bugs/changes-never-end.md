@@ -38,6 +38,8 @@ The stripe had one replica with data, so its region's hubs could take no fold, a
 
 That is two bad disks, and the group needs an operator's word in any case. So `vouch` now recalls any joining replica that has no vote, if most regions are still starting after a blackout.
 Asking that no hub be registered was too strict: the merger may commit a few registrations before it reaches the fold that it cannot. So was asking it of every region, since the stricken one may have no block waiting, and open.
+An independent review noted that a leader in the third region could outlive that, and have its next configuration outranked. So any leader that a hub names must be starting too.
+This is judged from one poll. An amendment that a leader commits between the poll and the recall's arrival can still be undone, if that leader also made the configuration that was polled.
 The change redraws that seed, so a story of its own keeps the case.
 
 Lifting such moves with no operator was rejected. Every steward must derive the same configuration from a version, so it would give back all joining replicas, including those whose successors have fenced off the old disk.

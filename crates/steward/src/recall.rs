@@ -58,16 +58,18 @@ fn stops_the_only_merger(cluster: &Cluster, statuses: &StatusSnapshot<'_>, away:
         && others.any(|hub| !statuses.contains_key(&hub) || is_empty(hub) || has_restarted(hub))
 }
 
-/// Whether most regions have restarted, and the log has yet to go on in them. Its next configuration
-/// then comes from a later leader, and so outranks a recall.
+/// Whether most regions have restarted, the log has yet to go on in them, and no leader has outlived
+/// that. The next configuration then comes from a later leader, and so outranks a recall.
 fn is_blacked_out(cluster: &Cluster, statuses: &StatusSnapshot<'_>) -> bool {
-    let is_starting = |region: &Region| {
-        let hubs = cluster.holders(*region, RoleName::Hub);
-        let hubs = Vec::from_iter(hubs.filter_map(|hub| hub_status(statuses, hub)));
-        2 * hubs.len() > cluster.lanes().len()
-            && hubs.iter().all(|it| it.health == RegionHealth::Starting)
+    let is_starting = |hub: &HubStatus| hub.health == RegionHealth::Starting;
+    let hubs_of =
+        |region| cluster.holders(region, RoleName::Hub).filter_map(|hub| hub_status(statuses, hub));
+    let has_restarted = |region: &Region| {
+        2 * hubs_of(*region).count() > cluster.lanes().len() && hubs_of(*region).all(is_starting)
     };
-    2 * cluster.regions().filter(is_starting).count() > cluster.regions().len()
+    let mut leaders = cluster.regions().flat_map(hubs_of).filter_map(|hub| hub.merger.leader);
+    2 * cluster.regions().filter(has_restarted).count() > cluster.regions().len()
+        && leaders.all(|leader| hub_status(statuses, leader).is_some_and(is_starting))
 }
 
 fn hub_status<'a>(statuses: &StatusSnapshot<'a>, hub: Peer) -> Option<&'a HubStatus> {

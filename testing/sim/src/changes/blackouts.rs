@@ -54,8 +54,11 @@ fn survives_a_blackout(
         (0..=to).for_each(|node| sim.world().restart_node(node));
         if loses_a_disk {
             sim.sleep(10 * MOMENT).await;
-            recall_stranded_replica(sim);
             sim.spawn(attend(sim.clone()));
+            while !sim.world().cluster().moves().is_empty() {
+                recall_stranded_replica(sim);
+                sim.sleep(MOMENT).await;
+            }
         }
         sim.until(|world| world.cluster().moves().is_empty()).await;
         let is_recalled = sim.world().coverage.get("operator: recalled a replica") > 0;
