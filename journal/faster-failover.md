@@ -116,7 +116,7 @@ A killed process closes its sockets 110 to 170 ms late, since the kernel frees i
 |---|---|---|
 | All of a gateway's Rust clients moved to the same other one. | By reading. The Python and Go clients already shuffled. | Each client has its own order. |
 | A stopping gateway is idle, so it answers pings soonest. Clients that hedged moved back to it, were refused, and dialled again. | In traces on a crowded machine, up to twice in one call. | It opens no new session. |
-| A get went to another region, and nothing brought it back. | The 419 and the 416 were each one transaction, whose read waited 322 to 325 ms for a store while one of the shard's two copies was away. A gateway dials a remote store only when it needs one, and the store dials back: up to five round trips. That fits, but the traces do not name the copy. | **Still open.** [A patch](recall-gets.patch), which is not applied, also sends such a get to a local copy once one is ready. With it, the test that is expected to fail passes, and so do the gateway's others. The simulator's have not been run to their end, and it has not been timed. |
+| A get went to another region, and nothing brought it back. | The 419 and the 416 were each one transaction, whose read waited 322 to 325 ms for a store while one of the shard's two copies was away. A gateway dials a remote store only when it needs one, and the store dials back: up to five round trips. That fits, but the traces do not name the copy. | Such a get is also sent to a local copy that recovers. A direct test failed before that, and passes. It came after these runs, and has not been timed. |
 | The one disk that all 33 nodes share stalled as a node started again. | In the 671, every region waited at once, and the other process's syncs took 74, 282 and 169 ms. The 253 also came at a restart, and in every region. | Nothing: separate machines share no disk. |
 
 The first two were not measured apart, and two runs cannot show that they removed the 413 and the earlier 416.

@@ -105,7 +105,6 @@ fn when_both_are_slow_hedges_stay_within_their_budget() {
 
 /// A gateway has no connection to a remote store until it needs one, so the first answer takes several round trips.
 #[test]
-#[should_panic(expected = "it stayed abroad")]
 fn a_get_that_has_gone_abroad_is_also_sent_to_a_local_copy_that_recovers() {
     let mut gateway = gateway();
     let ask = |gateway: &mut TestGateway| {
