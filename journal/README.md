@@ -71,7 +71,7 @@ Triples are east / central / west, in ms. The least that physics allows a commit
 - [ordered-attributes](ordered-attributes.md): ranges, sorting and counts.
 - [searches-in-transactions](searches-in-transactions.md): a search's hits travel to the certifier.
 - [a-go-client](a-go-client.md): its transport, the shared scenarios, and choices for standard tools.
-- [standard-tools-left](standard-tools-left.md): PgBouncer, long SQL readers, closures that borrow, and an expired root.
+- [standard-tools-left](standard-tools-left.md): PgBouncer, long SQL readers (in part), closures that borrow, and an expired root.
 - [check-of-shards-and-queries](check-of-shards-and-queries.md): the independent check of these, and of reshards and upgrades.
 
 ## Results

@@ -20,7 +20,10 @@ The writer's CPU for each write, at 1,000 writes a second with one in twenty to 
 The first two changes were not measured apart. Garbage collection now also starts from its last horizon; that matters only after five minutes, and was not measured.
 
 It still grows. By reading, what is left is the scan of `shards` for another shard on a lost branch, which guards against a wrong answer and so runs at every apply. An index on `position` would end HOT updates, and
-the primary key's uniqueness check would then walk the same rows. The rows of a split entity are still walked too. An existing table keeps its old key, since rebuilding that would lock out its readers.
+the primary key's uniqueness check would then walk the same rows. The rows of a split entity are still walked too.
+
+**The new primary key was taken back.** The tables are a released format, so it needs a new version and a migration, and rebuilding a key locks out readers. A busy entity's rows are therefore still walked, and a test of that is expected to fail.
+What is left, the changes to the shard's row and to the plan, has not been timed by itself.
 
 ## A Rust closure that borrows
 
