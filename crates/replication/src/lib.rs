@@ -22,6 +22,7 @@ mod read_ahead;
 mod retention;
 mod router;
 mod silence;
+mod standing_queues;
 mod tape;
 mod vouching;
 
@@ -42,6 +43,7 @@ pub use publisher::{Publisher, RecordSource};
 pub use retention::Retention;
 pub use router::{Router, StandbyRouter, spares};
 pub use silence::SilenceDetector;
+pub use standing_queues::StandingQueues;
 pub use tape::{CommittedTape, Tape};
 pub use vouching::{addressees_of_word, awaiting_word};
 
