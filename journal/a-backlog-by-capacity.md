@@ -69,6 +69,24 @@ All of it now goes [in steps](../crates/replication/src/dedup/in_steps.rs) of 12
 
 So with three regions a replica stood still for about 580 ms a minute. A trim point is now taken where the checkpoint begins, since that has no later fold's positions.
 
+## On one machine
+
+`cut-one-machine.toml` ran once at its full rates, with the whole cut, on 32 quiet cores with its disks in memory. The load ended 120 s after the heal, and not 320.
+**West opened about 115 s after the heal, under load, where the aim is 100.** An earlier build took 145 on another machine; there was no run without these changes. Its archive and stream were current about 10 s later.
+The run was stopped while its answers were being checked, so **there is no report,** and we do not know whether a subscriber fell out. These figures are from `status`, every 7 s.
+
+| seconds after the heal | 7 | 22 | 39 | 60 | 81 | 102 | 109 | 116 |
+|---|---|---|---|---|---|---|---|---|
+| west's backlog, in millions | 51.3 | 48.8 | 40.7 | 28.5 | 16.0 | 4.3 | 0.2 | open |
+
+- After the first 22 s it fell by 560,000 a second, so the merge ran at 7.7 times west's own rate. In one sample two stripe threads were 95 and 97% busy, and we take those for the limit. The cluster has two stripes.
+- In those 22 s west was mostly taking in the others' 5.7 million entries. At full speed throughout, it would have opened after about 92 s.
+
+A second cluster ran during that cut, on ten of the cores, and [refused most writes while it rejoined](bugs/rejoin-refuses-regional-writes.md).
+
+`lagging-archive.toml` ran with its full 20 minutes at scale 0.005, on b06c94e2, which is before these changes, on a machine with a load of 80 to 340. The archive was 1.74 million positions behind, and current 121 s after it was let go, through the crash.
+No call failed, and 4,043,411 answers were checked with no breach.
+
 ## Left as it is
 
 - A backlog is no class of the allocator. It has an estimate of its own, for each sender and for the leader, which starts again with a new one.
