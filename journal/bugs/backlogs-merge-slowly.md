@@ -29,6 +29,6 @@ It is enough to leave a window of 2 s and four round trips between the open regi
 
 ## Cost
 
-A fold has one more number. For those few seconds, an open region's transaction that is held up for over 2 s expires, with no effect.
+Such a fold has one more number, and no other does. For those few seconds, an open region's transaction that is held up for over 2 s expires, with no effect.
 A backlog that stands still for another reason, while a log is past half of its budget, costs the same once.
 Each part still takes about 6 s, so a cut of a few seconds that fills the disks can take over four times its length.

@@ -153,7 +153,7 @@ impl ConflictWindow {
         self.size.weight as f64 / (ROUND_TRIPS * round_trip.min(MAX_ROUND_TRIP)).as_secs_f64()
     }
 
-    /// The [ballast](meridian_protocol::records::FoldDates::ballast) to fold in a second, once a
+    /// The [ballast](meridian_protocol::records::Fold::ballast) to fold in a second, once a
     /// backlog has `waited` so long for room, while regions this far apart decide transactions.
     pub fn ballast_rate(&self, waited: Duration, round_trip: Duration) -> f64 {
         let length = SHORTEST + 2 * ROUND_TRIPS * round_trip;
