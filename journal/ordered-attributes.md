@@ -77,3 +77,13 @@ One index by itself, with 10 million entities and 700,000 unflushed writes. Each
 Only the first column has ties. Prefetching gained nothing in the others, so it was dropped: the misses are in the bitmap of candidates, at one for each value. Sorting reads fewer values instead, for two bytes each.
 
 About half of what is left is the bitmap of the status, which a count takes too.
+
+The same benchmark as above, at 869e454b, in one run on 32 quiet cores. Times are p50 / p99 in ms, of 478 calls each.
+
+| ten most overdue | ten last due | count of a status | ten least overdue | count of a range | any ten |
+|---|---|---|---|---|---|
+| 20 / 43 | 18 / 29 | 14 / 20 | 25 / 34 | 36 / 53 | 7 / 10 |
+
+So the median fell by a third, but the aim of 25 ms at p99 is still missed. The first call took 49 ms, and the tail has not been traced. The next step would be to keep each common term's bitmap between searches, as the changed entities are.
+
+The nodes took 8.11 cores with `eta` ordered, and 8.27 without, in one run each: no difference that this can show.

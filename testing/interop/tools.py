@@ -136,7 +136,7 @@ def browser_page(**screen):
         page.on("console", hear)
         yield page
         browser.close()
-    assert complaints == []
+    assert complaints == [], [getattr(it, "stack", it) for it in complaints]
 
 
 if __name__ == "__main__":
