@@ -58,7 +58,7 @@ export function record(overview) {
 }
 
 export function followPointer(event) {
-  const plot = event.type === 'pointermove' && event.target.closest('[data-chart]');
+  const plot = event.type === 'pointermove' ? event.target.closest('[data-chart]') : null;
   const box = plot?.getBoundingClientRect();
   pointer = plot && { chart: Number(plot.dataset.chart), across: (event.clientX - box.left) / box.width };
   if (latest) draw();
