@@ -30,3 +30,6 @@ The first run of the audit ended with one node cut off for good. The demo was st
 
 In one run of 8bb12a05 on 32 cores, at 0.05 of the peak, the longest cold transaction, update and read took 651, 635 and 672 ms. Only 256 hot transactions were refused.
 The cold p99 was 170 / 131 / 209, which is 1.7 to 2.1 times that of another run left alone. It had no control of its own.
+
+In one run of c7e210ac, they took 639, 614 and 606 ms, and 311 hot transactions went unanswered. The cold p99 was 151 / 121 / 211, which is 2.2 to 2.8 times that of a run left alone on the same machine.
+With three nodes in a region, each stop takes a third of it, and one comes every 5 s. Where that tail goes has not been traced.

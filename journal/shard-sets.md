@@ -45,6 +45,9 @@ Machines that were added together are neighbours in that list, and were removed 
 
 A client that two gateways in a row refuse now asks at once for the list, which names all those that are leaving. Going round every gateway, as the Python client does, was not chosen: in a closed region each client would open a connection to all of them every second.
 
+In one run of c7e210ac on 32 quiet cores, the longest wait in the shrink was 346 ms, and 569 in the whole run. Cold p99 was 76 / 74 / 115, against 54 / 53 / 94 when left alone.
+That build also gives each client its own order of gateways, so the gain of each change by itself is not known. The cause was found by reading, and no slow call was traced.
+
 ## Not built
 
 - Building is only of low priority. It is not paced by measured spare capacity, and is not given up if the disks fill.

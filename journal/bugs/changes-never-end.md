@@ -44,3 +44,16 @@ The change redraws that seed, so a story of its own keeps the case.
 
 Lifting such moves with no operator was rejected. Every steward must derive the same configuration from a version, so it would give back all joining replicas, including those whose successors have fenced off the old disk.
 A cut-off region and one restart would then stop a sound group.
+
+## Sweeps
+
+Each takes seeds in turn from 400000000 and from 480000000.
+
+| build | offsets | seeds | failed |
+|---|---|---|---|
+| before these fixes | 30000 to 30300 | 600 | 0 |
+| the first version of standing in | 30000 to 30400, in part | 700 | 2, [both fixed](restart-as-a-successor-registers.md#the-fix) |
+| with those fixed | 30400 to 31000, in part | 1,100 | 0 |
+| 28785a45 | 31100 to 32300 | 2,400 | 0 |
+
+Two later commits changed when `vouch` recalls a replica, and were not in these sweeps.

@@ -16,7 +16,7 @@ That record also ends west-3's [sponsorship](../second-restart.md) of west-2. Th
 A first step narrowed the window from a failure timeout to one commit: a leader registers a successor only if it has heard the survivor since it last heard the successor.
 
 Now the successor [stands in](../second-restart.md#taking-in-a-successor) before its registration is proposed, so the three together are a quorum. A steward does not give back the role of one that stands in, unless a survivor has lost its vote or is dead.
-The first 600 simulator seeds found that exception (400030207), and an old disk whose `status` said that it stood in though the others had fenced it off (480030192).
+The first 700 simulator seeds found that exception (400030207), and an old disk whose `status` said that it stood in though the others had fenced it off (480030192).
 
 The same hang had two more ways in, which are closed with it: a survivor's restart while a registered stripe replica waited for the other regions' batches, and the registration of a superseded disk.
 
