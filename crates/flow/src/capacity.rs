@@ -60,19 +60,11 @@ pub struct Capacity {
     recent: [Usage; MEASURED_ROUNDS],
     estimate: f64,
     step: f64,
-    standing_rounds: usize,
 }
 
 impl Capacity {
     pub fn new(profile: Profile) -> Self {
-        let (recent, estimate, step) = (Default::default(), profile.start, GROWTH - 1.0);
-        Self { profile, recent, estimate, step, standing_rounds: STANDING_ROUNDS }
-    }
-
-    /// For a caller that reports only queues which it has seen stand.
-    #[must_use]
-    pub fn trusting_queues(self) -> Self {
-        Self { standing_rounds: 1, ..self }
+        Self { profile, recent: Default::default(), estimate: profile.start, step: GROWTH - 1.0 }
     }
 
     pub(crate) fn inherit(&mut self, measured: &Self) {
@@ -143,7 +135,7 @@ impl Capacity {
 
     /// Its standing queue.
     pub fn queue(&self) -> Duration {
-        self.recent[..self.standing_rounds].iter().map(|it| it.queue).min().expect("there is one")
+        self.recent[..STANDING_ROUNDS].iter().map(|it| it.queue).min().expect("there are several")
     }
 
     /// On average, lately.
