@@ -11,6 +11,29 @@ meridian bench testing/workloads/peak.toml --scale 0.1 --data-scale 0.01 --durat
 Each version brings its own load generator and layout. Triples are east / central / west, in ms, and the floor is
 40 / 40 / 80. Every run is listed. None had a breach, and `verify` agreed after each.
 
+## e525ed8a, against 953ad49e
+
+The runs alternated, for 15 s each, on 32 AMD EPYC cores, with a tenth as much data as load. At 0.1 the nodes shared one disk, and **at 0.3 their folders were in memory.** Every update was acked.
+Memory is the sum of the nine nodes' peaks. The last column is how long the host kept a round of both scales waiting for a core.
+
+| scale | commit | cold p50 | cold p99 | update p99 | get p99 | server cores | memory, MiB | unanswered (all hot) | waited, s |
+|---|---|---|---|---|---|---|---|---|---|
+| 0.1 | 953ad49e | 52 / 51 / 92 | 62 / 60 / 102 | 123 / 122 / 206 | 10.3 | 11.99 | 7,124 | 141 | 9 |
+| | | 51 / 50 / 91 | 56 / 55 / 96 | 118 / 118 / 199 | 9.1 | 10.90 | 7,096 | 146 | 18 |
+| | | 51 / 51 / 91 | 57 / 57 / 97 | 120 / 119 / 200 | 9.3 | 11.25 | 7,101 | 138 | 9 |
+| | e525ed8a | 51 / 50 / 91 | 56 / 55 / 96 | 118 / 117 / 199 | 9.0 | 11.19 | 6,792 | 139 | 2 |
+| | | 51 / 50 / 91 | 62 / 61 / 104 | 126 / 126 / 209 | 9.8 | 11.03 | 6,817 | 148 | 6 |
+| | | 51 / 50 / 91 | 59 / 57 / 98 | 118 / 117 / 198 | 8.9 | 10.77 | 6,821 | 143 | 2 |
+| 0.3 | 953ad49e | 53 / 53 / 93 | 66 / 64 / 105 | 135 / 136 / 218 | 18.3 | 19.29 | 14,153 | 1,032 | 9 |
+| | (generator late) | 55 / 55 / 95 | 86 / 86 / 126 | 184 / 206 / 275 | 38.6 | 18.90 | 14,157 | 1,086 | 18 |
+| | | 53 / 53 / 93 | 65 / 65 / 104 | 136 / 137 / 212 | 17.7 | 19.02 | 14,165 | 1,032 | 9 |
+| | e525ed8a | 52 / 52 / 93 | 63 / 64 / 105 | 127 / 128 / 215 | 15.6 | 18.67 | 14,196 | 1,015 | 2 |
+| | | 53 / 53 / 93 | 64 / 64 / 104 | 128 / 128 / 208 | 15.6 | 18.56 | 14,183 | 1,023 | 6 |
+| | | 52 / 52 / 92 | 62 / 62 / 102 | 126 / 125 / 206 | 14.8 | 18.63 | 14,191 | 1,027 | 2 |
+
+The medians of the cores are 2% lower at both scales, where the aim was a third. At 0.1 that is within the spread, and the host disturbed 953ad49e more in every pair.
+Memory is 4% lower at 0.1, and 0.2% higher at 0.3.
+
 ## 839fb7da, against 953ad49e
 
 The runs alternated, for 20 s each, on 32 AMD EPYC cores, with a tenth as much data as load. **The nodes' folders were in memory, where a sync costs nothing,** so these rows do not compare with those of other sections.
