@@ -11,6 +11,24 @@ meridian bench testing/workloads/peak.toml --scale 0.1 --data-scale 0.01 --durat
 Each version brings its own load generator and layout. Triples are east / central / west, in ms, and the floor is
 40 / 40 / 80. Every run is listed. None had a breach, and `verify` agreed after each.
 
+## e525ed8a, against the first version
+
+e525ed8a has [changes to backlogs and dedup tables](a-backlog-by-capacity.md#built-and-taken-back) that 1a562a17 took back. Neither this comparison nor the next was repeated without them.
+
+The command above ran on 32 AMD EPYC cores and one disk; the first version keeps the workload in `workloads/`. Every update was acked. Memory is the sum of the nine nodes' peaks, and the last column is how long the host kept the run waiting for a core.
+
+| commit | cold p50 | cold p99 | update p99 | get p99 | server cores | memory, MiB | unanswered | waited, s |
+|---|---|---|---|---|---|---|---|---|
+| 04e49e1 | 55 / 53 / 96 | 99 / 86 / 140 | 115 / 98 / 155 | 17.4 | 17.07 | 5,303 | 72 | 11 |
+| | 52 / 51 / 92 | 71 / 65 / 122 | 75 / 72 / 131 | 7.7 | 17.04 | 5,175 | 67 | 3 |
+| | 53 / 52 / 93 | 83 / 68 / 128 | 91 / 79 / 136 | 8.5 | 16.75 | 5,217 | 64 | 11 |
+| e525ed8a | 51 / 50 / 90 | 56 / 55 / 95 | 118 / 117 / 198 | 9.0 | 10.62 | 6,765 | 137 | 0 |
+| | 51 / 51 / 91 | 57 / 56 / 97 | 120 / 119 / 200 | 9.3 | 11.26 | 6,772 | 143 | 3 |
+| | 51 / 50 / 91 | 56 / 55 / 96 | 118 / 117 / 198 | 8.9 | 10.81 | 6,821 | 150 | 0 |
+
+The cores are 37% fewer, and the cold p99 is lower in every pair. The host disturbed the first version more, so take its middle row as the fair one.
+**Three things are worse.** An update waits longer, because [its batch crosses first](holding-back.md). The nodes take 30% more memory. And twice as many calls go unanswered: all of e525ed8a's were hot transactions that it refused, while the first version's nearly all ended as `unknown`.
+
 ## e525ed8a, against 953ad49e
 
 The runs alternated, for 15 s each, on 32 AMD EPYC cores, with a tenth as much data as load. At 0.1 the nodes shared one disk, and **at 0.3 their folders were in memory.** Every update was acked.
