@@ -22,6 +22,7 @@ mod recipient;
 mod refill;
 mod replayer;
 mod routes;
+mod seeding;
 pub(crate) mod spool;
 mod spooler;
 mod subscribers;
@@ -39,21 +40,20 @@ use meridian_model::{
 use meridian_protocol::disk::TapeId;
 use meridian_protocol::records::Watermark;
 use meridian_protocol::status::{LogCheck, Status, StoreActivity, StoreStatus};
-use meridian_protocol::timing::{FAILURE_TIMEOUT, HEARTBEAT};
+use meridian_protocol::timing::HEARTBEAT;
 use meridian_protocol::{
-    AdminCommand, BootId, Effect, Input, Message, QueryRequest, Role, SeedMessage, SendTo,
-    TapeMessage,
+    AdminCommand, BootId, Effect, Input, Message, QueryRequest, Role, SendTo, TapeMessage,
 };
 use meridian_replication::{EARLY_BYTES, Follower, StandbyRouter, TapeSource};
 
 use crate::{Recipes, SaveUrgency, Store};
 use apply_usage::ApplyUsage;
 use confirmation::Confirmation;
-use donor::{Donor, SeedRequest};
+use donor::Donor;
 use job::{Importer, JobKind, JobOutcome};
 pub use job::{JobClass, JobDone, StoreJob};
 use queries::QueryScheduler;
-use recipient::{Destination, Recipient, RestoreProgress};
+use recipient::{Recipient, RestoreProgress};
 use refill::Refill;
 use replayer::{ArchivePart, Replayer};
 use routes::SeedRoutes;
@@ -362,23 +362,6 @@ impl StoreReplica {
         }
     }
 
-    /// A step of a restore or a replay has ended.
-    fn note_seeded(&mut self, applied: Watermark, saved: Watermark) {
-        if applied != self.applied {
-            self.backlog = ApplyQueue::after(applied);
-            self.confirmation.restart(applied);
-            self.unrestored.take_if(|(fold, _)| applied.fold >= *fold);
-        }
-        (self.applying, self.applied, self.saved) = (false, applied, saved);
-    }
-
-    fn finish_seeding(&mut self, now: Instant) {
-        self.stop_seeding();
-        self.confirmation.ask(now, self.applied, &mut self.outbox);
-        self.seedings += u64::from(!self.differs_from_sibling);
-        self.urgency = SaveUrgency::NotNeeded;
-    }
-
     fn receive(&mut self, now: Instant, from: Peer, message: Message) {
         match message {
             Message::Offers { leads, backfilled, tapes } => {
@@ -426,35 +409,6 @@ impl StoreReplica {
         // A lagging store would never reach a target that kept moving forwards.
         if self.wanted <= self.saved.fold || fold < self.wanted {
             self.wanted = fold;
-        }
-    }
-
-    fn on_seeding(&mut self, now: Instant, (from, via): (Peer, Option<Peer>), it: &SeedMessage) {
-        if !self.partners.contains(&from) {
-            return;
-        }
-        self.routes.heard(from, via, it);
-        match *it {
-            SeedMessage::Pull { transfer, chunk, at_least, after, replay } => {
-                let is_sound = self.recipient.is_none() && self.is_confirmed();
-                let fit = is_sound && self.applied.fold >= at_least;
-                // An archive gives only what it has saved.
-                let is_unsaved = self.saved.fold < at_least || self.saved.position < after;
-                if fit && chunk == 0 && self.kind == StoreKind::Archive && is_unsaved {
-                    self.want_saved(self.applied.fold);
-                }
-                let Peer::Store { kind: into, .. } = from else { unreachable!("it is a partner") };
-                let replay = replay.map(|buckets| (buckets, into));
-                let request = fit.then_some(SeedRequest { at_least, after, replay });
-                self.donor.pulled(now, (from, transfer), chunk, request, &mut self.outbox);
-            }
-            SeedMessage::Probe { transfer, sent } => {
-                self.donor.probed(now, (from, transfer), sent, &mut self.outbox);
-            }
-            _ if self.siblings.contains(&from) => {
-                self.recipient.iter_mut().for_each(|recipient| recipient.receive(now, from, it));
-            }
-            _ => self.replayer.iter_mut().for_each(|replayer| replayer.receive(now, from, it)),
         }
     }
 
@@ -524,54 +478,11 @@ impl StoreReplica {
         }
     }
 
-    /// Replays the archive for as long as the store needs seeding and no sibling will do it. A
-    /// checkpoint is preferred, since its size does not grow with the history.
-    fn replay(&mut self, now: Instant, effects: &mut Vec<Effect>) {
-        let siblings = self.siblings.len();
-        let waiting =
-            self.recipient.as_ref().filter(|it| siblings == 0 || it.lacks_donor(siblings));
-        let can_go_on = !self.archives.is_empty()
-            && self.replayer.as_ref().is_none_or(|it| it.has_parts(&self.archives));
-        let Some(base) = waiting.map(Recipient::base).filter(|_| can_go_on) else {
-            if let Some(replayer) = self.replayer.take_if(|_| !self.applying) {
-                self.applying = true;
-                self.jobs.push(replayer.abandon());
-            }
-            return;
-        };
-        let may_apply = !self.applying && !self.is_stopped();
-        if self.replayer.is_none() && may_apply {
-            // Far from the numbers of every earlier transfer.
-            self.replays += 1;
-            let transfer = self.transfer.wrapping_add(self.replays << 32);
-            self.replayer = Some(Replayer::new(
-                now,
-                (self.kind, self.regions.clone()),
-                &self.archives,
-                transfer,
-                self.spooler.staging(),
-            ));
-        }
-        let Some(replayer) = &mut self.replayer else { return };
-        if may_apply && self.urgency < SaveUrgency::Full {
-            self.jobs.extend(replayer.job().inspect(|_| self.applying = true));
-        }
-        replayer.tick(now, &mut self.routes, (self.applied.position, base), effects);
-        self.save_if(self.urgency >= SaveUrgency::Due);
-    }
-
     fn save_if(&mut self, is_needed: bool) {
         if is_needed && !self.saving {
             self.saving = true;
             self.jobs.push(StoreJob(JobKind::Save));
         }
-    }
-
-    /// The fold that the feed starts after, if the store cannot follow it.
-    fn stranded_below(&self, now: Instant) -> Option<FoldNumber> {
-        let base = self.follower.stranded_below(now, self.backlog.head).map(FoldNumber::from);
-        let base = base.max(self.unrestored.map(|(fold, _)| fold));
-        base.or(self.applied.destination().map(|_| FoldNumber::ZERO))
     }
 
     /// Keeps the feed coming, for the spool or for the store.
@@ -631,37 +542,6 @@ impl StoreReplica {
         }
     }
 
-    /// Starts re-seeding if the feed has been trimmed past this copy, and stops if the feed is back
-    /// before the store has been changed.
-    fn check_stranded(&mut self, now: Instant) {
-        let base = self.stranded_below(now);
-        self.stranded_since = base.map(|_| self.stranded_since.unwrap_or(now));
-        // A replica of the stripe that has not been heard from yet may still have the records.
-        let is_sure = self.stranded_since.is_some_and(|since| now - since >= 2 * FAILURE_TIMEOUT);
-        let is_idle =
-            !self.applying && !self.saving && !self.is_stopped() && self.backlog.bytes == 0;
-        let has_data = self.applied.position > Position::ZERO;
-        let is_offered = || self.follower.offered_head(now).is_some();
-        match (&mut self.recipient, base) {
-            (None, Some(_)) if self.spooler.head().is_some() => {}
-            (None, Some(base))
-                if is_sure && is_idle && self.confirmation.may_replace(self.applied) =>
-            {
-                let to = match self.kind {
-                    StoreKind::Archive => Destination::Archive { is_outrun: self.seedings > 0 },
-                    _ => Destination::Spool,
-                };
-                self.recipient = Some(Recipient::new(now, base, self.transfer, to, &self.spooler));
-            }
-            (Some(recipient), Some(base)) => recipient.need(base),
-            (Some(it), None) if !self.applying && it.may_stop(has_data) && is_offered() => {
-                self.stop_seeding();
-                self.spooler.clear();
-            }
-            _ => {}
-        }
-    }
-
     fn log_check(&self) -> LogCheck {
         if self.differs_from_sibling {
             return LogCheck::Diverged;
@@ -675,11 +555,6 @@ impl StoreReplica {
 
     fn is_stopped(&self) -> bool {
         self.held || self.low_on_disk || self.log_check() == LogCheck::Diverged
-    }
-
-    fn stop_seeding(&mut self) {
-        self.transfer = self.recipient.take().map_or(self.transfer, |it| it.next_transfer());
-        self.stranded_since = None;
     }
 }
 
