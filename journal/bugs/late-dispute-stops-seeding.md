@@ -29,7 +29,7 @@ A question does not say which of a store's lives it is from, and adding that cha
 ## Test
 
 `a_late_dispute_is_asked_about_again`, `a_late_answer_about_a_fork_stops_no_emptied_store` and `a_late_answer_vouches_for_no_other_contents`, in `crates/stores/src/replica/confirmation.rs`; and the seed, in `testing/sim/tests/seeds.rs`.
-What is left is shown by `even_if_a_question_from_its_last_life_comes_late`, in `testing/sim/src/divergence.rs`, which is expected to fail.
+What is left is shown by `even_if_a_question_from_its_last_life_comes_late`, in `testing/sim/src/divergence/stores.rs`, which is expected to fail.
 
 ## Cost
 

@@ -32,7 +32,7 @@ and one hub's proof would not speak for the other two, which is how [one of the 
 
 ## Test
 
-In `testing/sim/src/restarts.rs`, `most_of_a_stripe_that_was_out_of_touch_does_not_vouch_for_hubs` and `nor_does_a_whole_stripe_that_was_out_of_touch` show that the fork is closed.
+In `testing/sim/src/restarts/in_part.rs`, `most_of_a_stripe_that_was_out_of_touch_does_not_vouch_for_hubs` and `nor_does_a_whole_stripe_that_was_out_of_touch` show that the fork is closed.
 `hubs_that_have_all_restarted_say_that_they_wait_and_go_on_at_the_operators_word` shows the wait and its end.
 
 ## Cost

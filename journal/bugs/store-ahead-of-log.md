@@ -32,7 +32,7 @@ Two more cases needed [the log's timelines](fork-goes-unnoticed.md), which a mar
 
 ## Test
 
-[`testing/sim/src/divergence.rs`](../../testing/sim/src/divergence.rs): `stores_that_are_newer_than_their_log_are_never_believed`, `stores_that_run_on_while_their_log_is_put_back_are_never_believed`
+[`testing/sim/src/divergence/stores.rs`](../../testing/sim/src/divergence/stores.rs): `stores_that_are_newer_than_their_log_are_never_believed`, `stores_that_run_on_while_their_log_is_put_back_are_never_believed`
 and `a_stripe_that_is_newer_than_its_hub_vouches_for_no_store`. The stores' contract suite checks that each kind keeps the hash.
 From the review: `a_store_does_not_rely_on_the_one_replica_that_it_no_longer_hears`, `nor_on_any_once_all_have_been_silent_for_five_seconds` and
 `a_store_that_has_diverged_is_not_re_seeded_once_the_log_is_trimmed_past_it`. For timelines: `nor_if_the_log_is_put_back_sooner_than_that`, `nor_is_one_that_was_down_until_then`

@@ -27,7 +27,7 @@ The price is that a stripe whose replicas all restart in a cut-off region waits 
 ## Test
 
 `stripes_that_are_restored_under_running_hubs_give_no_ack_that_a_rebuild_would_lose`, which got an ack before, and
-`hubs_that_were_out_of_touch_with_restored_stripes_ship_no_block_of_their_fork` in [`restarts.rs`](../../testing/sim/src/restarts.rs).
+`hubs_that_were_out_of_touch_with_restored_stripes_ship_no_block_of_their_fork` in [`restarts.rs`](../../testing/sim/src/restarts/in_part.rs).
 
 ## Cost
 

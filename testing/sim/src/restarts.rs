@@ -1,5 +1,7 @@
 //! A region restarts whole. It may have lost power or come back from snapshots, and cannot tell which.
 
+mod in_part;
+mod lost_acks;
 mod lost_tails;
 mod orphans;
 
@@ -333,36 +335,6 @@ fn a_cut_off_region_takes_regional_writes_once_it_is_vouched_for_until_it_restar
     });
 }
 
-#[test]
-fn stripes_that_restart_under_running_hubs_need_only_one_other_region() {
-    story(SimPlan::demo, async |sim| {
-        let (links, mut others) = (cut_off(sim, WEST), peers(sim, CENTRAL));
-        others.retain(|it| !matches!(it, Peer::Hub { .. }));
-        sim.sleep(2 * MOMENT).await;
-        restart(sim, &others, Vec::new()).await;
-        assert_serves(sim, &[EAST, CENTRAL], ALL).await;
-        sim.world().network.heal(&links);
-    });
-}
-
-#[test]
-fn hubs_that_have_all_restarted_say_that_they_wait_and_go_on_at_the_operators_word() {
-    story(SimPlan::demo, async |sim| {
-        let (links, hubs) = (cut_off(sim, WEST), hubs(sim, CENTRAL));
-        sim.sleep(2 * MOMENT).await;
-        restart(sim, &hubs, Vec::new()).await;
-        let write = sim.ask(sim.plan.cluster.gateways(CENTRAL)[0], regional(2), LONG).await;
-        assert_eq!(write, None, "an ack before it had been compared");
-        for hub in hubs {
-            let trouble = sim.world().status(hub).and_then(Status::trouble);
-            assert_eq!(trouble, Some(Trouble::Uncompared), "{hub}");
-        }
-        vouch(sim, CENTRAL);
-        assert_serves(sim, &[EAST, CENTRAL], ALL).await;
-        sim.world().network.heal(&links);
-    });
-}
-
 /// A hub's folder is backed up while it waits to start on a new disk. Once it has been taken in there,
 /// it is given that backup, just as its region restarts.
 #[test]
@@ -391,29 +363,6 @@ fn hubs(sim: &Sim, region: Region) -> Vec<Peer> {
     peers(sim, region).into_iter().filter(|it| matches!(it, Peer::Hub { .. })).collect()
 }
 
-/// With `misses_offers`, one of central's machines is cut off from before the snapshots.
-async fn centrals_hubs_are_restored(sim: &Sim, misses_offers: bool) {
-    let (hubs, mut links) = (hubs(sim, CENTRAL), cut_off(sim, WEST));
-    if misses_offers {
-        let (fault, node) = (Fault::Isolate(Scope::Node), first_node(sim, CENTRAL));
-        let own_links = Nemesis::new(sim).links(fault, node, &mut sim.rng());
-        sim.world().network.cut(&own_links);
-        links.extend(own_links);
-    }
-    sim.sleep(2 * MOMENT).await;
-    let snapshots = back_up(sim, &hubs);
-    commit(sim, EAST).await;
-    sim.sleep(MOMENT).await;
-    let easts_links = cut_off(sim, EAST);
-    restart(sim, &hubs, snapshots).await;
-    sim.world().network.heal(&links);
-    sim.sleep(LONG).await;
-    sim.world().network.heal(&easts_links);
-    if misses_offers {
-        rebuild_if_old(sim, CENTRAL).await;
-    }
-}
-
 async fn rebuild_if_old(sim: &Sim, region: Region) {
     sim.sleep(LONG).await;
     let is_old =
@@ -421,16 +370,6 @@ async fn rebuild_if_old(sim: &Sim, region: Region) {
     if hubs(sim, region).iter().all(is_old) {
         disaster::start_over(sim, first_node(sim, region)).await;
     }
-}
-
-#[test]
-fn stripes_do_not_vouch_for_hubs_that_have_less_than_they_had() {
-    story(SimPlan::demo, async |sim| centrals_hubs_are_restored(sim, false).await);
-}
-
-#[test]
-fn a_stripe_replica_that_was_out_of_touch_does_not_vouch_for_hubs() {
-    story(SimPlan::demo, async |sim| centrals_hubs_are_restored(sim, true).await);
 }
 
 /// The first machine was down, so its snapshot lacks nothing that it ever had.
@@ -524,85 +463,6 @@ async fn call(
 
 fn regional(serial: i64) -> Call {
     serial_write(shipment(serial), serial, None, Ack::Regional)
-}
-
-/// West acks one write before its snapshots and one after, and no other region hears of either.
-async fn west_loses_an_ack(sim: &Sim, is_declared: bool) {
-    let (west, links) = (peers(sim, WEST), cut_off(sim, WEST));
-    let kept = call(sim, WEST, regional(1), None).await.unwrap();
-    sim.sleep(MOMENT).await;
-    let mut snapshots = back_up(sim, &west);
-    if is_declared {
-        snapshots = snapshots.into_iter().map(|it| (it.0, it.1.declared(&mut sim.rng()))).collect();
-    }
-    let lost = call(sim, WEST, regional(2), None).await.unwrap();
-    restart(sim, &west, snapshots).await;
-    sim.world().network.heal(&links);
-    assert_serves(sim, &[WEST], ALL).await;
-    sim.sleep(MOMENT).await;
-
-    let mut both = call(sim, WEST, regional(3), None).await.unwrap();
-    both.join(&lost);
-    for (region, serial) in [(EAST, 4), (WEST, 5)] {
-        let read = Call::Read { entities: vec![(shipment(1), Selection::All)], at: At::Recent };
-        for wanted in [read, regional(serial)] {
-            for bookmark in [&lost, &both] {
-                let answer = call(sim, region, wanted.clone(), Some(bookmark)).await;
-                assert_eq!(answer, Err(Code::Invalid), "a lost bookmark was honoured in r{region}");
-            }
-            assert!(call(sim, region, wanted, Some(&kept)).await.is_ok());
-        }
-    }
-}
-
-#[test]
-fn a_bookmark_for_an_ack_that_was_only_on_lost_disks_is_refused() {
-    for plan in [SimPlan::demo, lone_replicas] {
-        story(plan, async |sim| west_loses_an_ack(sim, false).await);
-        story(plan, async |sim| west_loses_an_ack(sim, true).await);
-    }
-}
-
-/// A client reads with the bookmark of a lost ack, once other blocks have taken its block's number.
-async fn read_after_a_lost_block(sim: &Sim) {
-    let (west, links) = (peers(sim, WEST), cut_off(sim, WEST));
-    sim.sleep(MOMENT).await;
-    let snapshots = back_up(sim, &west);
-    let bookmark = call(sim, WEST, regional(1), None).await.ok();
-    restart(sim, &west, snapshots).await;
-    sim.world().network.heal(&links);
-    assert_serves(sim, &[WEST], ALL).await;
-    sim.sleep(MOMENT).await;
-
-    let call = Call::Read { entities: vec![(shipment(1), Selection::All)], at: At::Recent };
-    let mut context = CallContext::default();
-    context.cover.writes.extend(OperationId::of_call(&regional(1)));
-    let request = CallRequest { call, bookmark, timeout: TIMEOUT };
-    let _ = sim.call(sim.plan.cluster.gateways(EAST)[0], request, context).await;
-}
-
-/// Too few drawn seeds reach this planted bug for a search to be sure of it.
-#[test]
-fn the_oracle_catches_a_lost_block_that_is_taken_for_another_with_its_number() {
-    story(SimPlan::demo, read_after_a_lost_block);
-    plant(Some(Bug::KeepGeneration));
-    for seed in 0..4 {
-        let failure = tell(seed, SimPlan::demo(), read_after_a_lost_block).unwrap_err();
-        assert!(failure.message.contains("read your writes"), "{failure}");
-    }
-}
-
-#[test]
-fn a_bookmark_from_before_a_power_cut_holds_up_no_regional_write() {
-    story(SimPlan::demo, async |sim| {
-        let links = cut_off(sim, WEST);
-        let before = call(sim, WEST, regional(1), None).await.unwrap();
-        restart(sim, &peers(sim, WEST), Vec::new()).await;
-        vouch(sim, WEST);
-        sim.sleep(3 * MOMENT).await;
-        call(sim, WEST, regional(2), Some(&before)).await.unwrap();
-        sim.world().network.heal(&links);
-    });
 }
 
 #[test]
@@ -776,142 +636,4 @@ fn gateways_that_ran_on_find_the_leaders_of_a_restored_region_though_its_terms_w
         sim.world().network.heal(&links);
         assert_serves(sim, &[WEST], ALL).await;
     });
-}
-
-/// Only east's last machine may copy what west logs after its snapshots, and that machine is down
-/// when west is restored. The others are cut off from both.
-async fn a_holder_misses_the_comparison(sim: &Sim) {
-    let (nemesis, west) = (Nemesis::new(sim), peers(sim, WEST));
-    let holder = first_node(sim, EAST) + 2;
-    let mut inside = nemesis.nodes(Scope::Region, first_node(sim, WEST));
-    inside.push(holder);
-    let mut outside = nemesis.nodes(Scope::Everything, holder);
-    outside.retain(|node| !inside.contains(node));
-    let links = both_ways(&inside, &outside);
-    sim.world().network.cut(&links);
-    sim.sleep(MOMENT).await;
-    let snapshots = back_up(sim, &west);
-    call(sim, WEST, regional(1), None).await.unwrap();
-    sim.sleep(MOMENT).await;
-
-    let holder = nemesis.peers(Scope::Node, holder);
-    holder.iter().for_each(|peer| sim.world().crash(*peer));
-    restart(sim, &west, snapshots).await;
-    sim.world().network.heal(&links);
-    sim.sleep(LONG).await;
-    holder.iter().for_each(|peer| sim.world().restart(*peer));
-}
-
-#[test]
-fn a_holder_that_is_cut_off_with_a_region_keeps_no_tail_that_the_comparison_could_miss() {
-    story(SimPlan::demo, a_holder_misses_the_comparison);
-}
-
-#[test]
-fn stripes_that_are_restored_under_running_hubs_stall_no_other_region() {
-    for plan in [SimPlan::demo, lone_replicas] {
-        story(plan, async |sim| {
-            let (mut stripes, links) = (peers(sim, WEST), cut_off(sim, WEST));
-            stripes.retain(|peer| matches!(peer, Peer::Stripe { .. }));
-            let snapshots = back_up(sim, &stripes);
-            call(sim, WEST, regional(1), None).await.unwrap();
-            restart(sim, &stripes, snapshots).await;
-            sim.world().network.heal(&links);
-            sim.sleep(LONG).await;
-            assert_serves(sim, &[EAST, CENTRAL], ALL).await;
-            disaster::start_over(sim, first_node(sim, WEST)).await;
-        });
-    }
-}
-
-/// West's stripes ship batches that their hubs never hear of, and lose them while west is cut off.
-async fn stripes_lose_what_no_block_names(sim: &Sim) -> Vec<Link> {
-    let (hubs, mut stripes) = (hubs(sim, WEST), peers(sim, WEST));
-    stripes.retain(|peer| matches!(peer, Peer::Stripe { .. }));
-    let is_report = |it: &Message| matches!(it, Message::StripeReport(_));
-    hubs.iter().for_each(|hub| sim.world().drop_messages(*hub, is_report));
-    let snapshots = back_up(sim, &stripes);
-    crate::fork::keep_writing(sim, WEST, MOMENT).await;
-    sim.sleep(2 * MOMENT).await;
-    let links = cut_off(sim, WEST);
-    stripes.iter().for_each(|peer| sim.world().crash(*peer));
-    sim.sleep(MOMENT).await;
-    snapshots.into_iter().for_each(|(peer, disk)| sim.world().swap_disk(peer, disk));
-    sim.world().allow_fork(WEST);
-    stripes.iter().for_each(|peer| sim.world().restart(*peer));
-    hubs.iter().for_each(|hub| sim.world().drop_messages(*hub, |_| false));
-    links
-}
-
-#[test]
-fn stripes_that_are_restored_under_running_hubs_give_no_ack_that_a_rebuild_would_lose() {
-    story(SimPlan::demo, async |sim| {
-        let links = stripes_lose_what_no_block_names(sim).await;
-        let ack = sim.ask(sim.plan.cluster.gateways(WEST)[0], regional(2), LONG).await;
-        assert_eq!(ack, None, "an ack on a fork");
-        sim.world().network.heal(&links);
-        assert_serves(sim, &[EAST, CENTRAL], ALL).await;
-        disaster::start_over(sim, first_node(sim, WEST)).await;
-    });
-}
-
-#[test]
-fn stripes_that_have_all_restarted_in_a_cut_say_that_they_wait_and_go_on_at_the_operators_word() {
-    story(SimPlan::demo, async |sim| {
-        let (links, mut stripes) = (cut_off(sim, WEST), peers(sim, WEST));
-        stripes.retain(|peer| matches!(peer, Peer::Stripe { .. }));
-        restart(sim, &stripes, Vec::new()).await;
-        assert_eq!(sim.ask(sim.plan.cluster.gateways(WEST)[0], regional(2), LONG).await, None);
-        for stripe in stripes {
-            let trouble = sim.world().status(stripe).and_then(Status::trouble);
-            assert_eq!(trouble, Some(Trouble::Uncompared), "{stripe}");
-        }
-        vouch(sim, WEST);
-        assert_serves(sim, &[WEST], REGIONAL).await;
-        sim.world().network.heal(&links);
-    });
-}
-
-/// A wrong word lets the stripes use the same numbers again. That must stay in west.
-#[test]
-fn hubs_that_were_out_of_touch_with_restored_stripes_ship_no_block_of_their_fork() {
-    story(SimPlan::demo, async |sim| {
-        let links = stripes_lose_what_no_block_names(sim).await;
-        vouch(sim, WEST);
-        sim.sleep(3 * MOMENT).await;
-        sim.world().network.heal(&links);
-        sim.sleep(LONG).await;
-        assert_serves(sim, &[EAST, CENTRAL], ALL).await;
-        disaster::start_over(sim, first_node(sim, WEST)).await;
-    });
-}
-
-/// Central's hubs help to commit, and are then restored. Since before the snapshots, this many
-/// replicas of its stripe have heard nothing, as when their own machines are cut off.
-async fn hubs_are_restored_behind_deaf_replicas(sim: &Sim, lanes: u8) {
-    let (hubs, links) = (hubs(sim, CENTRAL), cut_off(sim, WEST));
-    let mut deaf = peers(sim, CENTRAL);
-    deaf.retain(|it| matches!(it, Peer::Stripe { lane, .. } if lane.0 < lanes));
-    deaf.iter().for_each(|it| sim.world().drop_messages(*it, |_| true));
-    sim.sleep(5 * MOMENT).await;
-    let snapshots = back_up(sim, &hubs);
-    commit(sim, EAST).await;
-    sim.sleep(MOMENT).await;
-    let easts_links = cut_off(sim, EAST);
-    restart(sim, &hubs, snapshots).await;
-    sim.world().network.heal(&links);
-    deaf.iter().for_each(|it| sim.world().drop_messages(*it, |_| false));
-    sim.sleep(LONG).await;
-    sim.world().network.heal(&easts_links);
-    rebuild_if_old(sim, CENTRAL).await;
-}
-
-#[test]
-fn most_of_a_stripe_that_was_out_of_touch_does_not_vouch_for_hubs() {
-    story(SimPlan::demo, async |sim| hubs_are_restored_behind_deaf_replicas(sim, 2).await);
-}
-
-#[test]
-fn nor_does_a_whole_stripe_that_was_out_of_touch() {
-    story(SimPlan::demo, async |sim| hubs_are_restored_behind_deaf_replicas(sim, 3).await);
 }

@@ -3,6 +3,7 @@
 use meridian_model::Date;
 use meridian_model::query::Search;
 
+use super::cut_off::lose_and_cut_off;
 use super::*;
 use crate::world::FIRST_DATE;
 
