@@ -17,6 +17,8 @@ use meridian_protocol::timing::{FAILURE_TIMEOUT, HEARTBEAT};
 
 /// A link whose echoes have stopped for this long is broken.
 const BROKEN: Duration = Duration::from_millis(400);
+/// A ping is echoed for this long after it came. The echo adds the time that it was held.
+const LONGEST_HOLD: Duration = Duration::from_millis(HEARTBEAT.as_millis() as u64 * 3 / 2);
 /// A round trip is the least of this many samples, which leaves out brief queues.
 const SAMPLES: usize = 4;
 /// A distance is the least round trip of the last one or two of these periods.
@@ -137,7 +139,9 @@ impl PeerLink {
             return false;
         }
         self.ping = Some((ping.sent, now));
-        if let Some(echo) = ping.echo {
+        // Each process's clock starts near zero, so an echo from the future was meant for an earlier
+        // one. Taken for a round trip of zero, it would draw the lead here.
+        if let Some(echo) = ping.echo.filter(|echo| *echo < now + LONGEST_HOLD) {
             self.samples.truncate(if now - self.echoed < BROKEN { SAMPLES - 1 } else { 0 });
             self.samples.push_front((now - echo).min(LONGEST));
             self.echoed = now;
@@ -170,6 +174,48 @@ impl PeerLink {
     }
 
     fn fresh_ping(&self, now: Instant) -> Option<(Instant, Instant)> {
-        self.ping.filter(|(_, came)| now - *came < HEARTBEAT * 3 / 2)
+        self.ping.filter(|(_, came)| now - *came < LONGEST_HOLD)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use meridian_model::Lane;
+
+    use super::*;
+
+    const ME: Peer = Peer::Hub { region: Region(0), lane: Lane(0) };
+    const PEER: Peer = Peer::Hub { region: Region(1), lane: Lane(0) };
+    const ROUND_TRIP: Duration = Duration::from_millis(80);
+
+    /// A second of heartbeats, from `start` on, in which the peer echoes what `echo` gives.
+    fn distance_after(
+        links: &mut LinkMonitor,
+        start: Duration,
+        echo: impl Fn(Instant) -> Instant,
+    ) -> Option<Duration> {
+        for now in (0..10).map(|beat| Instant::ZERO + start + HEARTBEAT * beat) {
+            let ping = PeerPing { sent: now, echo: Some(echo(now)), ..PeerPing::default() };
+            links.on_ping(now, PEER, &ping);
+            links.heartbeat(now);
+        }
+        links.distance(PEER)
+    }
+
+    #[test]
+    fn echoes_of_an_earlier_process_do_not_make_a_peer_look_near() {
+        let (mut links, second) = (LinkMonitor::new(ME, [PEER].into_iter()), 10 * HEARTBEAT);
+        assert_eq!(distance_after(&mut links, second, |now| now + 60 * second), None);
+        let measured = distance_after(&mut links, 2 * second, |now| {
+            Instant::ZERO + (now - Instant::ZERO - ROUND_TRIP)
+        });
+        assert_eq!(measured, Some(ROUND_TRIP));
+    }
+
+    #[test]
+    fn a_neighbour_whose_clock_races_stays_in_reach() {
+        let mut links = LinkMonitor::new(ME, [PEER].into_iter());
+        let measured = distance_after(&mut links, HEARTBEAT, |now| now + HEARTBEAT);
+        assert_eq!(measured, Some(Duration::ZERO));
     }
 }
