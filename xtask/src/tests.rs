@@ -50,6 +50,10 @@ const SLOW: &[&str] = &[
     "checker/promises",
 ];
 const CORES_FOR_EACH: usize = 4;
+/// Nearly every test of these starts nine nodes. With one test for each core, they starve each
+/// other of the cores and the disk.
+const CLUSTERS: &[&str] = &["cli/processes"];
+const CORES_FOR_A_CLUSTER: usize = 3;
 
 /// One build serves every check but the simulator's. It includes the `meridian` binary.
 static PROGRAMS: LazyLock<Option<Vec<Program>>> = LazyLock::new(build);
@@ -142,7 +146,12 @@ fn side_by_side(is_wanted: fn(&Program) -> bool) -> bool {
 pub(crate) fn with_clocks() -> bool {
     let Some(programs) = &*PROGRAMS else { return false };
     let others = programs.iter().filter(|program| program.rank().is_none());
-    has_postgres() && others.filter(|program| !succeeds(&mut program.command())).count() == 0
+    let passes = |program: &Program| {
+        let at_once =
+            if program.is_in(CLUSTERS) { cores().div_ceil(CORES_FOR_A_CLUSTER) } else { cores() };
+        succeeds(program.command().arg(format!("--test-threads={at_once}")))
+    };
+    has_postgres() && others.filter(|program| !passes(program)).count() == 0
 }
 
 /// The tests that hold real processes to a time. They are ignored unless they are asked for.
