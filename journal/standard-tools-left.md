@@ -19,11 +19,37 @@ The writer's CPU for each write, at 1,000 writes a second with one in twenty to 
 
 The first two changes were not measured apart. Garbage collection now also starts from its last horizon; that matters only after five minutes, and was not measured.
 
-It still grows. By reading, what is left is the scan of `shards` for another shard on a lost branch, which guards against a wrong answer and so runs at every apply. An index on `position` would end HOT updates, and
-the primary key's uniqueness check would then walk the same rows. The rows of a split entity are still walked too.
+That still grew, and the new primary key was taken back for a time: the tables are a released format, and rebuilding a key locks out readers.
 
-**The new primary key was taken back.** The tables are a released format, so it needs a new version and a migration, and rebuilding a key locks out readers. A busy entity's rows are therefore still walked, and a test of that is expected to fail.
-What is left, the changes to the shard's row and to the plan, has not been timed by itself.
+### Version 7
+
+The key is back, and two more walks are gone. These are the server's own counts, for writes beside a snapshot, with the old statements and the new.
+
+| change | what is counted | before | after |
+|---|---|---|---|
+| The key is read backwards | its entries, in 300 writes | 45,111 | 560 |
+| So it is for a split entity's attributes; and its own row is only read, where it had been updated to itself | the same | 49,748 | 1,467 |
+| The scan of `shards` for a lost branch starts at the first page that had a live row | its pages, in 300 and 900 writes | 2,302 and 10,746 | 1,834 and 5,534 |
+
+That scan guards against a wrong answer, so the short one counts only if it finds every shard. While another shard's node is down, its row stays put, and the scan grows as before. Removing a split entity still walks its rows, once.
+
+The writer's CPU for each write under the load above, in µs at every 30 s. Both ran at once on two cores of a very busy machine, one run each.
+
+| | | | | | | | | | | |
+|---|---|---|---|---|---|---|---|---|---|---|
+| 40aabf2c | 119 | 171 | 160 | 127 | 200 | 200 | 113 | 155 | 275 | 319 |
+| version 7 | 138 | 125 | 150 | 140 | 150 | 133 | 94 | 95 | 120 | 129 |
+
+These were rejected by reasoning, and not built:
+
+| option | why not |
+|---|---|
+| Keep the format, and remember busy entities' `ctid` | The key's uniqueness check walks the same rows at each insert. |
+| An index on `shards.position` | It ends HOT updates, with the same result. |
+| Remember the other shards' positions between applies | One may reopen on a lost branch meanwhile. |
+| Replace the key in one statement | Readers wait for the whole build. Worse, it waits for the long reader, and every new reader waits for it. |
+
+So the migration builds the index in one transaction, beside readers, and makes it the key in another, which gives up after 2 s. The statements are right with either key, so a copy whose migration is refused goes on, and tries again when it is next opened.
 
 ## A Rust closure that borrows
 

@@ -309,4 +309,6 @@ def test_copies_in_postgres_and_on_s3_open_whole(folder: Path, postgres: Postgre
         rows = connection.execute("SELECT key FROM meridian.entities").fetchall()
         assert {key for (key,) in rows} == after(comparison.old["state"], comparison.entries).keys()
         assert connection.execute(oldest).fetchall() == restored, "it was seeded, and not opened"
+        key = "SELECT pg_get_indexdef('meridian.versions_pkey'::regclass, 4, true)"
+        assert connection.execute(key).fetchall() == [("since",)], "it was not migrated"
     assert objects.items() <= s3.list("old/").items()

@@ -80,7 +80,7 @@ impl Format {
             Self::Store(StoreKind::Index) => ("index", 7..=7),
             Self::Store(StoreKind::Archive) => ("archive", 6..=7),
             Self::Store(StoreKind::Stream) => ("stream", 6..=7),
-            Self::Postgres => ("postgres", 6..=6),
+            Self::Postgres => ("postgres", 6..=7),
             Self::Bookmark => ("bookmark", 6..=6),
             Self::PageToken => ("page-token", 6..=7),
             Self::Stamp => ("stamp", 1..=1),

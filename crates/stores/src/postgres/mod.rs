@@ -18,6 +18,7 @@
 mod address;
 mod connection;
 mod durability;
+mod migration;
 mod ranges;
 mod read;
 mod row;

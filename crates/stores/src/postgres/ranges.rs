@@ -62,7 +62,7 @@ const READ_RANGES: &str = from_ranges!(
 
 const HASH_RANGES: &str = from_ranges!("coalesce(bit_xor(row_hash(v, until)), 0) AS hash", "");
 
-/// A row's primary key, in the server's order.
+/// What tells a row from the others, in the order of the primary key.
 #[derive(Clone, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
 pub(crate) struct RowKey {
     pub(crate) key: String,

@@ -30,12 +30,14 @@ CREATE TABLE IF NOT EXISTS versions (
 ) WITH (toast_tuple_target = 8160, autovacuum_vacuum_scale_factor = 0.02);
 
 -- While a table had no key, a restore may have repeated its rows. The checksums judge what is left.
+-- `since` is in the key only to tell the newest row from those that an old snapshot still sees as such.
 DO $$ BEGIN
     IF to_regclass('versions_pkey') IS NULL THEN
         DELETE FROM versions WHERE ctid = ANY (ARRAY(SELECT twin FROM (
             SELECT lead(ctid) OVER (PARTITION BY key, name, until) AS twin FROM versions
         ) AS twins WHERE twin IS NOT NULL));
-        ALTER TABLE versions ADD PRIMARY KEY (key, name, until);
+        DROP INDEX IF EXISTS versions_next_pkey;
+        ALTER TABLE versions ADD PRIMARY KEY (key, name, until, since);
     END IF;
     IF to_regclass('shards_pkey') IS NULL THEN
         DELETE FROM shards WHERE ctid = ANY (ARRAY(

@@ -84,8 +84,11 @@ impl StoreDisk {
     }
 
     pub(crate) fn fail_after(&self, steps: u64) {
-        let allowed = self.allowed.as_ref().expect("it is fallible");
-        allowed.store(steps.saturating_mul(REQUESTS_PER_STEP), Relaxed);
+        self.fail_after_requests(steps.saturating_mul(REQUESTS_PER_STEP));
+    }
+
+    pub(crate) fn fail_after_requests(&self, requests: u64) {
+        self.allowed.as_ref().expect("it is fallible").store(requests, Relaxed);
     }
 
     pub(crate) fn repair(&self) {

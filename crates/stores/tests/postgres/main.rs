@@ -10,6 +10,7 @@ mod disk;
 #[path = "../contract/harness.rs"]
 mod harness;
 mod meddling;
+mod migration;
 #[path = "../contract/model.rs"]
 mod model;
 #[path = "../contract/replay.rs"]
@@ -148,36 +149,52 @@ fn verifying_a_large_entity_takes_work_in_proportion_to_its_size() {
 
 #[test]
 fn a_write_does_not_walk_its_shards_rows_that_an_old_snapshot_keeps() {
-    assert_no_walk_beside_an_old_snapshot("shards_pkey");
+    assert_no_walk_beside_an_old_snapshot("shards_pkey", "");
 }
 
 #[test]
-#[should_panic(expected = "entries of versions_pkey were read")]
 fn a_write_does_not_walk_its_entitys_rows_that_an_old_snapshot_keeps() {
-    assert_no_walk_beside_an_old_snapshot("versions_pkey");
+    assert_no_walk_beside_an_old_snapshot("versions_pkey", "");
 }
 
-fn assert_no_walk_beside_an_old_snapshot(key: &str) {
+#[test]
+fn a_write_does_not_walk_a_split_entitys_rows_that_an_old_snapshot_keeps() {
+    let notes = "x".repeat(Tuning::default().split_bytes + 1);
+    assert_no_walk_beside_an_old_snapshot("versions_pkey", &notes);
+}
+
+#[test]
+fn a_write_does_not_scan_the_pages_of_shards_that_an_old_snapshot_keeps() {
+    let [few, many] = [300, 900]
+        .map(|writes| count_beside_an_old_snapshot(writes, "", "blocks_fetched", "shards"));
+    assert!(many < 4 * few, "{few} blocks were read, and {many} for three times the writes");
+}
+
+fn assert_no_walk_beside_an_old_snapshot(key: &str, notes: &str) {
     const WRITES: u64 = 300;
+    let entries = count_beside_an_old_snapshot(WRITES, notes, "tuples_returned", key);
+    assert!(entries < 10 * WRITES, "{entries} entries of {key} were read");
+}
+
+/// One of the server's statistics, after that many writes to an entity that has these `notes`.
+fn count_beside_an_old_snapshot(writes: u64, notes: &str, statistic: &str, relation: &str) -> u64 {
     let disk = StoreDisk::real();
     let store = disk.open(&common::spec(StoreKind::Kv, Tuning::default())).unwrap();
-    let write = |n: u64| {
-        let write = common::set("hot", "n", ValueRef::Integer(n as i64));
-        common::apply(&*store, LogTime::ZERO, [vec![write]]).unwrap();
+    let write = |name, value| {
+        common::apply(&*store, LogTime::ZERO, [vec![common::set("hot", name, value)]]).unwrap();
     };
-    write(0);
+    write("notes", ValueRef::String(notes));
     let snapshot = store.checkpoint().unwrap().unwrap();
-    (1..WRITES).for_each(write);
+    (1..writes).for_each(|n| write("n", ValueRef::Integer(n as i64)));
 
     // The server publishes a connection's counts when that ends, one relation at a time.
     drop((snapshot, store));
     let count = |of: &str, name: &str| -> u64 {
         disk.sql(&format!("SELECT pg_stat_get_{of}('{name}'::regclass)")).parse().unwrap()
     };
-    while count("numscans", "versions_pkey") < WRITES || count("tuples_updated", "shards") < WRITES
+    while count("numscans", "versions_pkey") < writes || count("tuples_updated", "shards") < writes
     {
         std::thread::sleep(std::time::Duration::from_millis(50));
     }
-    let entries = count("tuples_returned", key);
-    assert!(entries < 10 * WRITES, "{entries} entries of {key} were read");
+    count(statistic, relation)
 }
