@@ -13,6 +13,7 @@ use super::doc_set::{DocSet, DocWord};
 use super::lexicon::Posting;
 use super::overflow::Overflow;
 use super::recent::AsOf;
+use super::recent_values::RunEntry;
 use super::rows::{ColumnId, DocId, RowTable, Zone, damaged};
 use super::sketch::{Sketch, WantedCodes};
 use super::spans::{KeyPrefix, Span};
@@ -57,6 +58,11 @@ pub(super) trait ValueSink {
         KeyPrefix::default()
     }
 
+    /// Whether it can tell, reading nothing, that it wants none of these values from this entity.
+    fn rules_out(&self, _entity: DocId, _values: Span) -> bool {
+        false
+    }
+
     /// For a block whose span overlaps the sink's.
     fn wants_block(&mut self, _block: &Range<DocId>, _page: Span) -> AnswerResult<bool> {
         Ok(true)
@@ -81,7 +87,7 @@ pub(super) struct ColumnReader<'a> {
 }
 
 impl ColumnReader<'_> {
-    /// Adds the entities that have any of these terms.
+    /// Adds the entities that have any of these terms. Some may have a word in another column.
     pub(super) fn find(&self, terms: &[Term], found: &mut DocSet) -> AnswerResult<()> {
         for term in terms {
             self.find_recent(term, found)?;
@@ -111,10 +117,14 @@ impl ColumnReader<'_> {
                 Some(changed) => changed,
                 None => changed.insert(self.changed()?),
             };
-            let flushed = self.flushed(&*self.index.retained(self.view)?, zone, term)?;
-            for DocWord { nth, bits } in flushed {
-                found.insert_word(DocWord { nth, bits: bits & !changed.word(nth) });
-            }
+            self.visit_flushed(&*self.index.retained(self.view)?, zone, term, |first, list| {
+                found.insert_bitmap(first, list.dense_words(), self.among, changed);
+                for DocWord { nth, bits } in list.sparse_words() {
+                    let nth = first + nth;
+                    let bits = bits & self.among.word(nth) & !changed.word(nth);
+                    found.insert_word(DocWord { nth, bits });
+                }
+            })?;
         }
         Ok(())
     }
@@ -191,10 +201,15 @@ impl ColumnReader<'_> {
             let postings = recent.postings(term);
             let postings = postings.range(recent.visible_after(postings, |it| it.change, after));
             self.view.meter.spend(ITEM_WORK + EXAMINE_WORK * postings.len().min(step(&shared)))?;
+            let has_overflow = shared.has_overflow();
             for posting in postings.take(step(&shared)) {
-                if self.is_current(&shared, recent, *posting)? {
-                    found.insert(posting.entity.into());
-                }
+                let is_current = match has_overflow {
+                    true => self.is_current(&shared, recent, *posting)?,
+                    false => recent.is_current(*posting),
+                };
+                let DocWord { nth, bits } = DocWord::only(posting.entity.into());
+                let bits = (bits * u64::from(is_current)) & self.among.word(nth);
+                found.insert_word(DocWord { nth, bits });
                 last = Some(posting.change);
             }
             if last.is_none() {
@@ -227,20 +242,35 @@ impl ColumnReader<'_> {
 
     /// The entities that the zone's page lists, including stale ones.
     fn flushed(&self, shared: &IndexShared, zone: Zone, term: &Term) -> AnswerResult<Vec<DocWord>> {
-        let (Index { engine, layout, .. }, term) = (self.index, term.as_bytes());
-        let (first, mut words, mut read) = (DocWord::only(layout.join(zone, 0)).nth, Vec::new(), 0);
-        shared.pages.read(&**engine, (zone, layout.hash(term)), |page| {
-            let lists = page::read(page)?;
-            let own = lists.iter().filter(|it| (it.term.0, it.column) == (term, self.column));
-            own.flat_map(page::PackedList::words).for_each(|word| {
+        let mut words = Vec::new();
+        self.visit_flushed(shared, zone, term, |first, list| {
+            list.words().for_each(|word| {
                 let (nth, bits) = (first + word.nth, word.bits & self.among.word(first + word.nth));
                 words.extend((bits != 0).then_some(DocWord { nth, bits }));
-                read += 1;
             });
+        })?;
+        Ok(words)
+    }
+
+    /// Visits the term's list on the zone's page, with the number of the zone's first word.
+    fn visit_flushed(
+        &self,
+        shared: &IndexShared,
+        zone: Zone,
+        term: &Term,
+        mut visit: impl FnMut(usize, &page::PackedList<'_>),
+    ) -> AnswerResult<()> {
+        let (Index { engine, layout, .. }, term) = (self.index, term.as_bytes());
+        let (first, mut read) = (DocWord::only(layout.join(zone, 0)).nth, 0);
+        shared.pages.read(&**engine, (zone, layout.hash(term)), |page| {
+            let lists = page::read(page)?;
+            for list in lists.iter().filter(|it| (it.term.0, it.column) == (term, self.column)) {
+                visit(first, list);
+                read += list.dense_words().len() + list.sparse_words().len();
+            }
             Ok(())
         })?;
-        self.view.meter.spend(LOOKUP_WORK + term.len() + WORD_WORK * read)?;
-        Ok(words)
+        Ok(self.view.meter.spend(LOOKUP_WORK + term.len() + WORD_WORK * read)?)
     }
 
     /// Every entity that [has changed](Self::has_changed). It holds for pages that are read later.
@@ -265,15 +295,19 @@ impl ColumnReader<'_> {
             let (values, mut left) = (&shared.recent.values, recent.values_after(after));
             left.end = left.end.min(left.start + step(&shared));
             'step: while !left.is_empty() {
-                let candidates = values.take_run(&mut left, sink.span());
+                let start = left.start;
+                let (span, mut candidates) = values.take_run(&mut left, sink.span());
                 meter.spend(ITEM_WORK + SCAN_WORK * candidates.len())?;
-                for it in candidates.into_iter().map(|nth| &values.held()[nth]) {
-                    if !self.among.contains(it.posting.entity.into()) {
-                        continue;
-                    }
+                candidates.retain(|it| self.among.contains(it.entity.into()));
+                candidates.sort_unstable_by_key(|it| it.offset);
+                for RunEntry { entity, offset } in candidates {
+                    let it = &values.held()[start + usize::from(offset)];
                     meter.spend(EXAMINE_WORK)?;
-                    if sink.wants(it.sort_key()) && self.is_current(&shared, recent, it.posting)? {
-                        sink.take(it.posting.entity.into(), it.sort_key())?;
+                    if !sink.rules_out(entity.into(), span)
+                        && sink.wants(it.sort_key())
+                        && self.is_current(&shared, recent, it.posting)?
+                    {
+                        sink.take(entity.into(), it.sort_key())?;
                     }
                     if meter.spent() >= until {
                         last = Some(it.posting.change);

@@ -44,6 +44,21 @@ impl DocSet {
         self.0.get_mut(nth).into_iter().for_each(|word| *word |= bits);
     }
 
+    /// Inserts the members of a bitmap that begins at word `first`, if they are `among` and not
+    /// `except`. The compiler vectorizes this.
+    pub(super) fn insert_bitmap(
+        &mut self,
+        first: usize,
+        bitmap: impl Iterator<Item = u64>,
+        among: &Self,
+        except: &Self,
+    ) {
+        let masks = among.0[first..].iter().zip(&except.0[first..]);
+        for ((word, bits), (among, except)) in self.0[first..].iter_mut().zip(bitmap).zip(masks) {
+            *word |= bits & among & !except;
+        }
+    }
+
     pub(super) fn contains(&self, entity: DocId) -> bool {
         let DocWord { nth, bits } = DocWord::only(entity);
         self.word(nth) & bits != 0

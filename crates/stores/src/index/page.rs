@@ -105,11 +105,20 @@ impl PackedList<'_> {
 
     /// Its members as the words of a bitmap of the zone. A word may come in several parts.
     pub(super) fn words(&self) -> impl Iterator<Item = DocWord> {
-        let (dense, sparse) =
-            if self.dense { (self.members.0, &[][..]) } else { (&[][..], self.sparse()) };
-        let whole = dense.as_chunks().0.iter().enumerate();
-        let whole = whole.map(|(nth, bits)| DocWord { nth, bits: u64::from_le_bytes(*bits) });
-        whole.chain(sparse.iter().map(|offset| DocWord::only(widen(offset).into())))
+        let whole = self.dense_words().enumerate().map(|(nth, bits)| DocWord { nth, bits });
+        whole.chain(self.sparse_words())
+    }
+
+    /// The zone's bitmap, or nothing if the list is sparse.
+    pub(super) fn dense_words(&self) -> impl ExactSizeIterator<Item = u64> {
+        let bitmap = if self.dense { self.members.0 } else { &[] };
+        bitmap.as_chunks().0.iter().map(|bits| u64::from_le_bytes(*bits))
+    }
+
+    /// A word for each member, or nothing if the list is dense.
+    pub(super) fn sparse_words(&self) -> impl ExactSizeIterator<Item = DocWord> {
+        let offsets = if self.dense { &[] } else { self.sparse() };
+        offsets.iter().map(|offset| DocWord::only(widen(offset).into()))
     }
 
     fn sparse(&self) -> &[[u8; 3]] {

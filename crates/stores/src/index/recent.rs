@@ -38,8 +38,19 @@ struct ColumnChange {
     next: u32,
 }
 
+/// Which of 64 consecutive changes have a successor. A search asks that of every posting of a common
+/// term, and the changes themselves are too many for the CPU cache.
+#[derive(Clone, Copy, Default)]
+struct Successors {
+    bits: u64,
+    /// The last of those successors.
+    newest: ChangeNumber,
+}
+
 pub(super) struct RecentChanges {
     chunks: VecDeque<Vec<ColumnChange>>,
+    /// They cover the whole of every chunk.
+    successors: VecDeque<Successors>,
     /// The number of the first change of the first chunk.
     origin: ChangeNumber,
     /// How many changes of the first chunk have been dropped.
@@ -55,9 +66,9 @@ pub(super) struct RecentChanges {
 
 impl RecentChanges {
     pub(super) fn new(layout: RowLayout, flushed: Position) -> Self {
-        let (chunks, origin, skipped, len, latest, lexicon) = Default::default();
+        let (chunks, successors, origin, skipped, len, latest, lexicon) = Default::default();
         let values = RecentValues::new(layout);
-        Self { chunks, origin, skipped, len, latest, lexicon, values, flushed }
+        Self { chunks, successors, origin, skipped, len, latest, lexicon, values, flushed }
     }
 
     pub(super) fn len(&self) -> usize {
@@ -94,6 +105,8 @@ impl RecentChanges {
         for (slot, &back) in (self.skipped + start..).zip(&links).filter(|(_, back)| **back != 0) {
             let before = slot - back as usize;
             self.chunks[before / CHUNK][before % CHUNK].next = back;
+            let Successors { bits, newest } = &mut self.successors[before / 64];
+            (*bits, *newest) = (*bits | 1 << (before % 64), self.origin.wrapping_add(slot as u32));
         }
 
         let mut scratch = Term::default();
@@ -112,6 +125,7 @@ impl RecentChanges {
     fn push(&mut self, change: ColumnChange) {
         if self.chunks.back().is_none_or(|chunk| chunk.len() == CHUNK) {
             self.chunks.push_back(Vec::with_capacity(CHUNK));
+            self.successors.extend([Successors::default(); CHUNK / 64]);
         }
         self.chunks[(self.skipped + self.len) / CHUNK].push(change);
         self.len += 1;
@@ -151,6 +165,7 @@ impl RecentChanges {
         self.skipped += count;
         while self.skipped >= CHUNK {
             self.chunks.pop_front();
+            self.successors.drain(..CHUNK / 64);
             self.skipped -= CHUNK;
             self.origin = self.origin.wrapping_add(CHUNK as u32);
         }
@@ -279,6 +294,18 @@ impl<'a> AsOf<'a> {
         let nth = rank(posting.change, self.recent.first()) as usize;
         let ColumnChange { column, next, .. } = *self.recent.change(nth);
         (next == 0 || nth + next as usize >= self.len).then_some(column)
+    }
+
+    /// Whether [`Self::current`] has a column. In a recent snapshot, it seldom reads the change.
+    pub(super) fn is_current(self, posting: Posting) -> bool {
+        let slot = posting.change.wrapping_sub(self.recent.origin) as usize;
+        let Successors { bits, newest } = self.recent.successors[slot / 64];
+        let is_last = bits >> (slot % 64) & 1 == 0;
+        if rank(newest, self.recent.first()) < self.len as isize {
+            is_last
+        } else {
+            is_last || self.current(posting).is_some()
+        }
     }
 
     /// Whether the column's last change gave it the term; `None` if it has no change here.
@@ -426,6 +453,7 @@ mod tests {
             assert_eq!(then.has(even, 7, 0), held.then_some(position % 2 == 0));
             let current = then.visible(even).filter_map(|posting| then.current(posting));
             assert_eq!(current.count(), usize::from(held && position % 2 == 0));
+            assert!(then.visible(even).all(|it| then.is_current(it) == then.current(it).is_some()));
         }
     }
 }

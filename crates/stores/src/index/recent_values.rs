@@ -8,14 +8,16 @@ use std::ops::Range;
 
 use smallvec::SmallVec;
 
-use super::doc_set::DocSet;
 use super::lexicon::Posting;
-use super::rows::{DocId, RowLayout};
+use super::rows::{RowLayout, ShortDocId};
 use super::spans::{KeyPrefix, Span};
 use crate::terms::OrderedTerm;
 
 /// A value's memory beyond its bytes, most of which it takes while it is being flushed.
 const VALUE_BYTES: usize = 128;
+
+/// A run's index has the prefix of one value in this many, which divides the length of any run.
+const FENCE_EVERY: usize = 8;
 
 pub(super) struct RecentValue {
     pub(super) posting: Posting,
@@ -29,14 +31,44 @@ impl RecentValue {
     }
 }
 
+#[derive(Clone, Copy)]
+pub(super) struct RunEntry {
+    pub(super) entity: ShortDocId,
+    /// Of its value, from the start of the run.
+    pub(super) offset: u16,
+}
+
+/// The index of a full run. A search of it reads no value, since each would miss the CPU cache.
+struct SortedRun {
+    /// In the order of their values' prefixes.
+    entries: Vec<RunEntry>,
+    /// The prefix of the first of each [`FENCE_EVERY`] entries.
+    fences: Vec<KeyPrefix>,
+    span: Span,
+}
+
+impl SortedRun {
+    /// Every entry whose value is in `span`, and a few at each end that may not be.
+    fn around(&self, span: Span) -> &[RunEntry] {
+        let first = match span.least <= self.span.least {
+            true => 0,
+            false => self.fences.partition_point(|it| *it < span.least) - 1,
+        };
+        let end = match span.greatest >= self.span.greatest {
+            true => self.fences.len(),
+            false => self.fences.partition_point(|it| *it <= span.greatest),
+        };
+        if span.is_empty() { &[] } else { &self.entries[first * FENCE_EVERY..end * FENCE_EVERY] }
+    }
+}
+
 pub(super) struct RecentValues {
     held: VecDeque<RecentValue>,
     bytes: usize,
     run_length: usize,
     /// The index of the first run's first value. Those before it are what is left of an earlier run.
     first_run: usize,
-    /// For each full run: the offsets in it, in the order of their values' prefixes.
-    runs: VecDeque<Vec<u16>>,
+    runs: VecDeque<SortedRun>,
 }
 
 impl RecentValues {
@@ -58,9 +90,12 @@ impl RecentValues {
         self.held.push_back(RecentValue { posting, term: term.into() });
         let start = self.first_run + self.runs.len() * self.run_length;
         if self.held.len() == start + self.run_length {
-            let mut offsets = Vec::from_iter(0..self.run_length as u16);
-            offsets.sort_by_cached_key(|offset| self.prefix(start, *offset));
-            self.runs.push_back(offsets);
+            let prefix = |it: &RunEntry| self.prefix(start, it.offset);
+            let mut entries = self.entries(start..self.held.len());
+            entries.sort_by_cached_key(prefix);
+            let fences = Vec::from_iter(entries.iter().step_by(FENCE_EVERY).map(prefix));
+            let span = Span { least: fences[0], greatest: prefix(&entries[self.run_length - 1]) };
+            self.runs.push_back(SortedRun { entries, fences, span });
         }
     }
 
@@ -75,22 +110,29 @@ impl RecentValues {
         }
     }
 
-    /// Takes the first of these indexes, as far as the end of a run. Returns them in order, but for
-    /// some whose values are outside `span`.
-    pub(super) fn take_run(&self, indexes: &mut Range<usize>, span: Span) -> Vec<usize> {
+    /// Takes the first of these indexes, as far as the end of a run. Returns their entries, but for
+    /// some whose values are not `wanted`; and a span that holds all of the wanted values.
+    pub(super) fn take_run(
+        &self,
+        indexes: &mut Range<usize>,
+        wanted: Span,
+    ) -> (Span, Vec<RunEntry>) {
         let start = indexes.start;
         let nth = start.checked_sub(self.first_run).map(|it| it / self.run_length);
         let end = self.first_run + nth.map_or(0, |nth| (nth + 1) * self.run_length);
         indexes.start = end.min(indexes.end);
         let is_whole = indexes.start - start == self.run_length;
-        let Some(offsets) = nth.and_then(|nth| self.runs.get(nth)).filter(|_| is_whole) else {
-            return (start..indexes.start).collect();
+        let Some(run) = nth.and_then(|nth| self.runs.get(nth)).filter(|_| is_whole) else {
+            return (wanted, self.entries(start..indexes.start));
         };
-        let rest = &offsets[offsets.partition_point(|it| self.prefix(start, *it) < span.least)..];
-        let inside = &rest[..rest.partition_point(|it| self.prefix(start, *it) <= span.greatest)];
-        let mut found = DocSet::empty(self.run_length as DocId);
-        inside.iter().for_each(|offset| found.insert((*offset).into()));
-        found.iter_from(0).map(|offset| start + offset as usize).collect()
+        let span = run.span.intersect(wanted);
+        (span, run.around(span).to_vec())
+    }
+
+    /// As if a run began at the first of these indexes.
+    fn entries(&self, indexes: Range<usize>) -> Vec<RunEntry> {
+        let values = self.held.range(indexes).zip(0..);
+        values.map(|(it, offset)| RunEntry { entity: it.posting.entity, offset }).collect()
     }
 
     fn prefix(&self, run_start: usize, offset: u16) -> KeyPrefix {

@@ -4,7 +4,7 @@
 
 use std::collections::BTreeMap;
 use std::ops::Range;
-use std::sync::Mutex;
+use std::sync::{Arc, Mutex, OnceLock};
 
 use meridian_model::{Key, UnorderedMap};
 
@@ -85,8 +85,8 @@ impl Span {
 #[derive(Default)]
 pub(super) struct BlockSpans(Mutex<UnorderedMap<(Zone, ColumnId), ZoneSpans>>);
 
-/// By block, as far as any is known.
-type ZoneSpans = Vec<Option<Span>>;
+/// By block, as far as any is known. It is copied only if it changes while a search has it.
+type ZoneSpans = Arc<Vec<Option<Span>>>;
 
 impl BlockSpans {
     pub(super) fn of(&self, zone: Zone, column: ColumnId) -> ZoneSpans {
@@ -122,7 +122,7 @@ impl BlockSpans {
         new: impl FnOnce(Option<Span>) -> Span,
     ) {
         let (mut all, nth) = (lock(&self.0), nth as usize);
-        let spans = all.entry((zone, column)).or_default();
+        let spans = Arc::make_mut(all.entry((zone, column)).or_default());
         spans.resize(spans.len().max(nth + 1), None);
         spans[nth] = Some(new(spans[nth]));
     }
@@ -130,25 +130,42 @@ impl BlockSpans {
 
 /// The least key in each full block, so that a sort can skip ties too. A full block's keys never
 /// change.
-#[derive(Default)]
-pub(super) struct LeastKeys(Mutex<Vec<Option<Key>>>);
-
-fn block_number(block: &Range<DocId>) -> usize {
-    (block.start / (block.end - block.start)) as usize
+#[derive(Clone)]
+pub(super) struct LeastKeys {
+    layout: RowLayout,
+    /// By zone, and then by block. Clones share these, so a search takes no lock to read them.
+    zones: Vec<Arc<[OnceLock<Key>]>>,
 }
 
 impl LeastKeys {
-    /// `None` until the block is learnt.
-    pub(super) fn has_key_before(&self, block: &Range<DocId>, key: &Key) -> Option<bool> {
-        Some(lock(&self.0).get(block_number(block))?.as_ref()? < key)
+    pub(super) fn new(layout: RowLayout) -> Self {
+        Self { layout, zones: Vec::new() }
+    }
+
+    /// A clone with room for the blocks of the first `entities` doc ids.
+    pub(super) fn covering(&mut self, entities: DocId) -> Self {
+        let blocks = self.layout.zone_size() / self.layout.block_size() as usize;
+        let zones = self.zones.len().max(self.layout.zones(entities) as usize);
+        self.zones.resize_with(zones, || vec![OnceLock::new(); blocks].into());
+        self.clone()
+    }
+
+    fn slot(&self, entity: DocId) -> Option<&OnceLock<Key>> {
+        let (zone, offset) = self.layout.split(entity);
+        Some(&self.zones.get(zone as usize)?[(offset / self.layout.block_size()) as usize])
+    }
+
+    /// Of the entity's block. `None` until that is learnt.
+    pub(super) fn has_key_before(&self, entity: DocId, key: &Key) -> Option<bool> {
+        Some(self.slot(entity)?.get()? < key)
     }
 
     /// The block must be full.
     pub(super) fn learn(&self, block: &Range<DocId>, keys: &mut KeyReader<'_>) -> Result<()> {
         let all = block.clone().map(|entity| keys.get(entity)).collect::<Result<Vec<_>>>()?;
-        let (known, nth) = (&mut *lock(&self.0), block_number(block));
-        known.resize(known.len().max(nth + 1), None);
-        known[nth] = all.into_iter().min();
+        if let Some((slot, least)) = self.slot(block.start).zip(all.into_iter().min()) {
+            slot.get_or_init(|| least);
+        }
         Ok(())
     }
 }

@@ -11,8 +11,8 @@ use super::key_page::KeyReader;
 use super::rows::DocId;
 use super::search::HIT_OVERHEAD;
 use super::select::{Selector, ValueRange};
-use super::spans::{KeyPrefix, Span};
-use crate::{AnswerResult, LOOKUP_WORK, QueryMeter};
+use super::spans::{KeyPrefix, LeastKeys, Span};
+use crate::{AnswerResult, LOOKUP_WORK, QueryMeter, lock};
 
 /// The work of reading all of a block's keys.
 const BLOCK_KEYS_WORK: usize = 3 * LOOKUP_WORK;
@@ -27,6 +27,9 @@ pub(super) struct TopHits<'a> {
     after: Option<&'a Hit>,
     /// The first of the hits that did not fit.
     cutoff: Option<Hit>,
+    /// The prefix of its value, if no other value has that.
+    tied: Option<KeyPrefix>,
+    least_keys: LeastKeys,
     limit: usize,
     best: BTreeSet<RankedHit>,
     bytes: usize,
@@ -51,8 +54,22 @@ impl<'a> TopHits<'a> {
         limit: u32,
     ) -> Self {
         let (keys, meter) = (KeyReader::new(&*selector.index.engine), selector.view.meter);
-        let (limit, (cutoff, best, bytes)) = (limit as usize, Default::default());
-        Self { sort, selector, range, after, cutoff, limit, best, bytes, keys, meter }
+        let (limit, (cutoff, tied, best, bytes)) = (limit as usize, Default::default());
+        let least_keys = lock(&selector.index.least_keys).covering(selector.entities);
+        Self {
+            sort,
+            selector,
+            range,
+            after,
+            cutoff,
+            tied,
+            least_keys,
+            limit,
+            best,
+            bytes,
+            keys,
+            meter,
+        }
     }
 
     pub(super) fn offer(&mut self, entity: DocId, value: Option<&[u8]>) -> AnswerResult<()> {
@@ -74,6 +91,8 @@ impl<'a> TopHits<'a> {
         while self.best.len() > if self.bytes > limits::PAGE_BYTES { 1 } else { self.limit } {
             let last = self.best.pop_last().expect("it is not empty");
             self.bytes -= size(&last);
+            let short = last.0.value().filter(|it| it.0.len() <= KeyPrefix::BYTES);
+            self.tied = short.map(|it| KeyPrefix::of(&it.0));
             self.cutoff = Some(unranked(last));
         }
         Ok(self.meter.hold(self.bytes)?)
@@ -81,10 +100,15 @@ impl<'a> TopHits<'a> {
 
     /// Whether it ties with the cutoff, in a block that is known to have no lesser key.
     fn loses_tie(&self, entity: DocId, value: Option<&[u8]>) -> bool {
-        let (Some(cutoff), index) = (&self.cutoff, self.selector.index) else { return false };
+        let Some(cutoff) = &self.cutoff else { return false };
         cutoff.value.as_ref().map(|it| &it.0[..]) == value
-            && index.least_keys.has_key_before(&index.layout.block_of(entity), &cutoff.key)
-                == Some(false)
+            && self.least_keys.has_key_before(entity, &cutoff.key) == Some(false)
+    }
+
+    /// The cutoff's key, if these values can at best tie with it.
+    fn key_to_beat(&self, values: Span) -> Option<&Key> {
+        let best = if self.sort.descending { values.greatest } else { values.least };
+        self.cutoff.as_ref().filter(|_| self.tied == Some(best)).map(|it| &it.key)
     }
 
     pub(super) fn has_more(&self) -> bool {
@@ -126,18 +150,20 @@ impl ValueSink for TopHits<'_> {
         if self.sort.descending { page.greatest.reversed() } else { page.least }
     }
 
+    fn rules_out(&self, entity: DocId, values: Span) -> bool {
+        let has_lesser = |key| self.least_keys.has_key_before(entity, key);
+        self.key_to_beat(values).and_then(has_lesser) == Some(false)
+    }
+
     /// A block whose values can at best tie with the cutoff needs a lesser key.
     fn wants_block(&mut self, block: &Range<DocId>, page: Span) -> AnswerResult<bool> {
-        let Some(Hit { key, value: Some(SortKey(value)) }) = &self.cutoff else { return Ok(true) };
-        let best = if self.sort.descending { page.greatest } else { page.least };
-        let Selector { index, entities, .. } = self.selector;
-        if value.len() > KeyPrefix::BYTES || best != KeyPrefix::of(value) || block.end > *entities {
-            return Ok(true);
-        } else if let Some(has_lesser) = index.least_keys.has_key_before(block, key) {
+        let is_full = block.end <= self.selector.entities;
+        let Some(key) = self.key_to_beat(page).filter(|_| is_full) else { return Ok(true) };
+        if let Some(has_lesser) = self.least_keys.has_key_before(block.start, key) {
             return Ok(has_lesser);
         }
         self.meter.spend(BLOCK_KEYS_WORK)?;
-        index.least_keys.learn(block, &mut self.keys)?;
-        Ok(index.least_keys.has_key_before(block, key) == Some(true))
+        self.least_keys.learn(block, &mut self.keys)?;
+        Ok(!self.rules_out(block.start, page))
     }
 }

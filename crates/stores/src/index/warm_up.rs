@@ -74,7 +74,8 @@ impl Index {
         read(&self.shared).spans.note_read(self.layout, first, pass.column, span);
         let block = self.layout.block_of(first);
         if block.end <= read(&self.shared).entities {
-            self.least_keys.learn(&block, &mut KeyReader::new(&*self.engine))?;
+            let least_keys = lock(&self.least_keys).covering(block.end);
+            least_keys.learn(&block, &mut KeyReader::new(&*self.engine))?;
         }
         Ok(())
     }

@@ -2,13 +2,15 @@
 
 use std::collections::BTreeMap;
 
+use itertools::{Itertools, iproduct};
 use meridian_model::query::{
     Filter, Hit, Query, QueryAnswer, QueryBudget, QueryError, Search, Sort,
 };
-use meridian_model::{Changes, Key, KeyScope, LogTime, Name, Position, Value, ValueRef};
+use meridian_model::{Changes, Key, KeyScope, LogTime, Name, Position, Value, ValueRef, Write};
 use meridian_stores::{AnswerError, QueryMeter, Store, Tuning};
-use rand::RngExt;
 use rand::seq::IndexedRandom;
+use rand::{RngExt, SeedableRng};
+use rand_pcg::Pcg64Mcg;
 
 use crate::world::{INDEXED, IndexWorld, ORDERED, ask, digest, ordered_spec};
 use crate::{IndexCopy, common, tuned};
@@ -235,4 +237,41 @@ fn a_sort_passes_over_unflushed_values_on_a_light_budget() {
     let answer = store.answer_under(&meter, store.applied().position, &query).unwrap();
     let QueryAnswer::Selected { hits, .. } = answer else { panic!("{answer:?}") };
     assert_eq!(hits[0].key, key(0));
+}
+
+/// The world's runs of unflushed values are too short to have several fences.
+#[test]
+fn tied_and_overwritten_values_in_full_runs_equal_a_scan_at_every_position() {
+    let (store, mut rng) = (many_things().store, Pcg64Mcg::seed_from_u64(1));
+    store.save().unwrap();
+    while store.compact(None).unwrap() {}
+    let key = |number: i64| Key::from(format!("thing/{number}"));
+    let mut things = BTreeMap::from_iter((0..100_000).map(|it| (key(it), (it % 3, true))));
+    let mut states = Vec::new();
+    for writes in [9_000, 9_000, 9_000, 70] {
+        let write = |_| {
+            let thing = key(rng.random_range(0..5_000) * 20);
+            let (value, is_held) = things.get_mut(&thing).unwrap();
+            (*value, *is_held) = (rng.random_range(-220..220).clamp(-200, 200), rng.random());
+            let status = ValueRef::String(if *is_held { "held" } else { "free" });
+            let cells = [("plain", Some(ValueRef::Integer(*value))), ("status", Some(status))];
+            vec![Write { entity: thing, removed: false, changes: Changes::from_iter(cells) }]
+        };
+        common::apply(&*store, LogTime::ZERO, (0..writes).map(write)).unwrap();
+        states.push((store.applied().position, things.clone()));
+    }
+    for ((at, things), sign, least) in iproduct!(&states, [1, -1], [-200, -199, 77, 200]) {
+        let hits = things.iter().filter(|(_, (value, is_held))| *is_held && sign * value >= least);
+        let hits = hits.sorted_by_key(|(_, (value, _))| sign * value).map(|it| it.0.clone());
+        let bound = if sign == 1 { Filter::AtLeast } else { Filter::AtMost };
+        let search = Search {
+            equals: vec![("status".into(), "held".into())],
+            filters: vec![("plain".into(), bound((sign * least).into()))],
+            sort: Some(Sort { attribute: "plain".into(), descending: sign == -1 }),
+            ..Search::default()
+        };
+        let mut reader =
+            SelectReader { at: *at, search, after: None, expected: hits.collect(), count: 0 };
+        let _ = (0..20).all(|_| reader.next_page(&*store, 7).unwrap());
+    }
 }
