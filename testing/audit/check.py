@@ -13,9 +13,12 @@ import order_checks
 import planted
 import query_checks
 from adversarial_clients import CRATES
+from library_checks import LIBRARY_CHECKS, library_plants
 from replay import Replay, id_of
 
 SHOWN = 3
+HTTP_CHECKS = checks.CHECKS + api_checks.API_CHECKS + order_checks.ORDER_CHECKS
+HTTP_CHECKS += copy_checks.COPY_CHECKS + query_checks.QUERY_CHECKS
 
 
 def check_record(rows):
@@ -23,14 +26,15 @@ def check_record(rows):
     replay = Replay(rows)
     describe(replay)
     passed = True
-    added = api_checks.API_CHECKS + order_checks.ORDER_CHECKS + copy_checks.COPY_CHECKS
-    for check in checks.CHECKS + added + query_checks.QUERY_CHECKS:
+    is_of_libraries = any(replay.of("libraries"))
+    for check in LIBRARY_CHECKS if is_of_libraries else HTTP_CHECKS:
         breaches = list(check(replay))
         print(f"{check.__name__}: {len(breaches) or 'no'} breaches")
         for what, evidence in breaches[:SHOWN]:
             print(f"    {what[:500]}\n        {json.dumps(evidence)[:1500]}")
         passed &= not breaches
-    return passed and catches_plants(replay)
+    plants = [library_plants] if is_of_libraries else planted.HTTP_PLANTS
+    return passed and catches_plants(replay, plants)
 
 
 def describe(replay):
@@ -112,9 +116,9 @@ def straddles(replay):
     return test
 
 
-def catches_plants(replay):
+def catches_plants(replay, plants):
     """A breach that cannot be planted fails too: its check had nothing to check in this record."""
-    results = dict(planted.try_all(replay))
+    results = dict(planted.try_all(replay, plants))
     print(f"planted breaches caught: {sum(map(bool, results.values()))} of {len(results)}")
     for name, caught in results.items():
         if not caught:

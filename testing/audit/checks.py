@@ -117,6 +117,8 @@ def doubts_are_settled(r):
             continue
         if 410 in statuses and is_past_quota(r, sends[-1]):
             continue
+        if sends[-1].get("is_never_resent"):
+            continue
         if statuses & {None, 504} and not statuses & set(FINAL):
             yield "still unknown", sends[-1]
 
@@ -390,7 +392,10 @@ def order_follows_real_time(r):
     for row in r.answered(*QUERIES):
         is_latest = row["sent"].get("latest") and "page" not in row["sent"]
         if is_latest and row["got"]["position"] < everywhere(row["start"]):
-            yield f"it misses {everywhere(row['start'])}", row
+            # A function that only reads names where its reads held. They must also hold this late.
+            then = {**row, "got": {"position": everywhere(row["start"])}}
+            if not row.get("is_link") or r.read(then) != row["got"]["entities"]:
+                yield f"it misses {everywhere(row['start'])}", row
 
 
 def bookmarks_are_honoured(r):

@@ -651,9 +651,11 @@ def token_plants(r):
     )
 
 
-def try_all(r):
+HTTP_PLANTS = (plants, api_plants, adversarial_plants, order_plants, conditional_plants)
+
+
+def try_all(r, groups):
     """Each plant's name, and whether it was caught: None if it had no place."""
-    groups = (plants, api_plants, adversarial_plants, order_plants, conditional_plants)
     TRIALS[:] = [(r, *plant) for plant in itertools.chain(*(it(r) for it in groups))]
     with multiprocessing.get_context("fork").Pool(WORKERS) as pool:
         return pool.map(try_one, range(len(TRIALS)), chunksize=1)

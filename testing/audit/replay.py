@@ -103,6 +103,8 @@ class Replay:
     def read(self, row):
         """What a read should have found, at the position that it names."""
         states = {key: self.state(key, row["got"]["position"]) for key in row["sent"]["entities"]}
+        if row.get("lacks_versions"):
+            return {key: {k: v["value"] for k, v in it.items()} for key, it in states.items()}
         if names := row["sent"].get("attributes"):
             return {key: {k: it[k] for k in names if k in it} for key, it in states.items()}
         return states

@@ -1,7 +1,8 @@
 """The same calls through the Python client, the command line's Rust client, and gRPC.
 
-Every write sets `by` to a tag of its own. Its result is an outcome and a position. A caller settles
-its doubts, and says `no effect` only if it was told so. A query that fails gives `None`.
+Every write sets `by` to a tag of its own. Its result is the status and the answer that HTTP would
+give. A caller settles its doubts, and says `NO_EFFECT` only if it was told so. A query that fails
+gives `None`.
 """
 
 import json
@@ -11,9 +12,11 @@ import secrets
 import subprocess
 import time
 from contextlib import suppress
+from dataclasses import asdict
 from functools import cache
 from pathlib import Path
 from tempfile import NamedTemporaryFile
+from typing import Any
 
 # Its handlers can abort a child that is forked only to run another program.
 os.environ["GRPC_ENABLE_FORK_SUPPORT"] = "0"
@@ -25,8 +28,18 @@ from google.protobuf import descriptor_pb2, message_factory
 
 from harness import PATIENCE, ROOT
 
-PREFIX = "recorded/"
-NO_EFFECT, UNKNOWN = ("no effect", None), ("unknown", None)
+PREFIX = "audit/"
+Result = tuple[int, dict]
+NO_EFFECT: Result = 503, {}
+UNKNOWN: Result = 504, {}
+
+
+def verdict(got: dict) -> Result:
+    return 200 if got["outcome"] == "committed" else 409, got
+
+
+def committed(position: int | None) -> Result:
+    return verdict({"outcome": "committed", "position": position})
 
 
 def timeout_ms():
@@ -74,10 +87,10 @@ class Python:
             case meridian.Error():
                 return NO_EFFECT
             case int() | None:
-                return "committed", answer
+                return committed(answer)
             case meridian.Transacted():
-                return "committed", answer.position
-        return type(answer).__name__.lower(), answer.position
+                return committed(answer.position)
+        return verdict({"outcome": type(answer).__name__.lower(), **asdict(answer)})
 
     def write(self, tags, regional):
         client = self.hasty()
@@ -117,7 +130,7 @@ class Python:
     def watch(self, after):
         for event in self.client.watch(after=after, prefix=PREFIX):
             if isinstance(event, meridian.Entry):
-                yield event.position, {write.entity: write.set for write in event.writes}
+                yield event.position, event.origin, {it.entity: it.set for it in event.writes}
 
 
 class ReadsThenCommits:
@@ -147,7 +160,7 @@ class CommandLine(ReadsThenCommits):
                 used_id.append(f"--stamp={answer['id']['stamp']}")
             if "error" in answer:
                 return [UNKNOWN if status == 4 else NO_EFFECT]
-            return [(answer.get("outcome", "committed"), answer["position"])]
+            return [verdict({"outcome": "committed"} | answer)]
 
         used_id = []
         return until_settled(send)[0]
@@ -178,7 +191,8 @@ class CommandLine(ReadsThenCommits):
         with subprocess.Popen(command, stdout=subprocess.PIPE) as child:
             try:
                 for event in map(json.loads, child.stdout):
-                    yield event["position"], {it["entity"]: it["set"] for it in event["writes"]}
+                    changes = {it["entity"]: it["set"] for it in event["writes"]}
+                    yield event["position"], event["origin"], changes
             finally:
                 child.kill()
 
@@ -197,6 +211,16 @@ def values(attributes):
     return {it.name: it.value.string for it in attributes}
 
 
+def rejection(message: Any) -> dict:
+    conflicts = [
+        {"entity": it.entity, "attribute": it.attribute, "overtaken_at": it.overtaken_at}
+        | {"value": it.value.string}
+        for it in message.conflicts
+    ]
+    flags = {"truncated": message.truncated, "values_omitted": message.values_omitted}
+    return {"conflicts": conflicts, **flags}
+
+
 class Grpc(ReadsThenCommits):
     """A call each, through Google's library."""
 
@@ -205,7 +229,7 @@ class Grpc(ReadsThenCommits):
         addresses = (url.removeprefix("http://") for url in demo.gateways(region))
         self.channels = [grpc.insecure_channel(address, options) for address in addresses]
         self.name, self.sequence, self.bookmark, self.types = secrets.token_hex(), 0, "", messages()
-        self.stamp = ""
+        self.stamp, self.only_region = "", region
 
     def invoke(self, shape, method, request, timeout=4):
         stub = getattr(random.choice(self.channels), shape)(
@@ -243,7 +267,8 @@ class Grpc(ReadsThenCommits):
             if isinstance(response, tuple):
                 return response
             outcome = response.WhichOneof("outcome") if method == "Transact" else "committed"
-            return outcome, response.position or None
+            got = {"outcome": outcome, "position": response.position or None}
+            return verdict(got | (rejection(response.rejected) if outcome == "rejected" else {}))
 
         def send(known=None):
             known = known or [UNKNOWN] * len(requests)
@@ -300,7 +325,8 @@ class Grpc(ReadsThenCommits):
             with suppress(grpc.RpcError):
                 for response in self.invoke("unary_stream", "Watch", request, timeout=10):
                     for entry in response.events.entries:
-                        yield entry.position, {it.entity: values(it.set) for it in entry.writes}
+                        changes = {it.entity: values(it.set) for it in entry.writes}
+                        yield entry.position, entry.origin.name, changes
                     after = response.events.through
             time.sleep(0.1)
 

@@ -52,7 +52,8 @@ class Driver:
         return self.do("get", entity=entity, attribute=attribute)
 
     def transact(self, *steps: list, timeout: float = PATIENCE, pipelined: bool = False) -> Any:
-        return self.do("transact", timeout, steps=steps, pipelined=pipelined)
+        done = self.do("transact", timeout, steps=steps, pipelined=pipelined)
+        return {"runs": done["runs"], "seen": done["seen"]}
 
 
 class Scene:

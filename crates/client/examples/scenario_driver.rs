@@ -124,7 +124,7 @@ async fn transact(client: Client, order: Json) -> Result<Json, Error> {
         true => client.transact_pipelined(body).await?,
         false => client.transact(body).await?,
     };
-    Ok(json!({"seen": done.value, "runs": done.attempts}))
+    Ok(json!({"seen": done.value, "runs": done.attempts, "position": done.position}))
 }
 
 async fn steps(client: Client, attempt: &mut Attempt, steps: Json) -> Result<Vec<Json>, Error> {

@@ -80,7 +80,7 @@ def run(client: Client, order: Json, unknown: Any) -> Any:
         case "transact":
             steps, pipelined = order["steps"], order["pipelined"]
             done = client.transact(lambda it: run_steps(client, it, steps), pipelined=pipelined)
-            return {"seen": done.value, "runs": done.attempts}
+            return {"seen": done.value, "runs": done.attempts, "position": done.position}
         case "settle":
             result = client.settle(unknown)
             return result.position if isinstance(result, meridian.Committed) else result

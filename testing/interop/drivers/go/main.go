@@ -164,12 +164,12 @@ func (d *driver) transact(ctx context.Context, it order) (any, error) {
 	}
 	var seen []any
 	runs := 0
-	_, err := d.Transact(ctx, func(ctx context.Context, tx *meridian.Tx) (err error) {
+	position, err := d.Transact(ctx, func(ctx context.Context, tx *meridian.Tx) (err error) {
 		runs++
 		seen, err = d.runSteps(ctx, tx, it.Steps)
 		return err
 	}, options...)
-	return map[string]any{"seen": seen, "runs": runs}, err
+	return map[string]any{"seen": seen, "runs": runs, "position": position}, err
 }
 
 func (d *driver) runSteps(ctx context.Context, tx *meridian.Tx, steps [][5]any) ([]any, error) {
