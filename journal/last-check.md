@@ -45,6 +45,7 @@ So it seems to need busy cores. It also passed once on b06c94e2 at a load of abo
 Single kills of a stripe's machine under load left some group without a suspension after 2.5 s in 2 of 9 tries on b06c94e2, and in none of 9 on b436885d. An idle cluster suspended every time.
 
 It is not traced. By reading, the one sign that a process has ended counts only if the member was in reach then, is not heard afterwards, and is left out within 2 s. Otherwise the minute of silence applies.
+Those ways to miss it, and a fourth, [have since been closed](second-restart.md#missed-suspensions).
 
 ## Writes out of order, now fixed
 

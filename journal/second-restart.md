@@ -41,7 +41,7 @@ That costs nothing if C has restarted, since it could not before either. So C is
 
 | sign | wait |
 |---|---|
-| Its connection ends while its link was still working, or its role has been stopped for a move. | three heartbeats out of reach |
+| Its machine refuses a connection, one ends while its link was still working, or its role has been stopped for a move. | until it is out of reach |
 | None: it may be frozen or cut off. | a minute, as for a repair |
 
 A member that returns from more than a minute's cut just as another is lost now needs `vouch`, which waives the suspension at the replicas that it reaches.
@@ -109,7 +109,27 @@ The merger of several regions has no suspensions, since the other regions regist
 
 Both survivors restarting together still wait. So does one that restarts within a minute of a machine's silent death.
 
-On a machine with thirty runnable threads to a core, a killed member was not suspended within six seconds. Probably the links kept failing: a closed connection counts only if its link was working, and only for two seconds unless the survivors reach each other.
+## Missed suspensions
+
+On overloaded cores, [a killed member was not suspended](last-check.md#a-killed-replica-is-not-always-suspended) within six seconds. The only sign of its death was one event, the end of its connection.
+There were four ways to miss it. Each has [a test](../crates/replication/tests/replicas/suspended.rs) that failed first. Which of them the overloaded runs took is not known.
+
+| the miss | now |
+|---|---|
+| The member was already out of reach, so the connection might have timed out. | The transport reports each refused dial, several times a second. |
+| One of its messages was handled after the notice. | The next refusal follows that message. |
+| The survivors took over 2 s to reach each other, and the sign expired. | Time ends no sign. A message does, or ten heartbeats in reach. |
+| The survivors' own pings kept coming late, so they never counted three heartbeats in a row without the member. | It need only be out of reach. |
+
+A refusal reaches the group as the hint that a move already gave it. The model is unchanged, since it lets a leader suspend anybody at any time.
+
+| option | why not |
+|---|---|
+| Count only `ECONNREFUSED`. | A proxy accepts, and then hangs up. So does the local cluster's relay. |
+| Go by refusals alone, and ignore a connection's end. | A container's address goes with its process, so nothing refuses. |
+| Count any connection's end. | A cut ends connections after 4 s, and would then cost the member its vote. |
+
+A process that ends while out of reach, and whose address goes with it, still takes the minute. The simulator has no refused dials.
 
 ## Wrong guesses
 

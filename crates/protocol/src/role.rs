@@ -103,7 +103,8 @@ pub enum AdminCommand {
     Probe,
     /// No disk of this region has been put back to an earlier state. Only this boot believes it.
     Vouch(BootId),
-    /// The replica in this lane of its group has been stopped, to be moved.
+    /// The replica in this lane of its group is being moved, or its machine has refused a connection.
+    /// This is only a hint, and is repeated for as long as it holds.
     HasStopped(Lane),
 }
 

@@ -178,6 +178,7 @@ impl RaftGroup {
         }
         (member.replica_state, member.fitness) = (replica_state, raft.fitness);
         (member.heard_at, member.awaits_registration) = (now, claim.is_some());
+        member.sign_lasts = 0;
         member.has_new_disk =
             replica_state != ReplicaState::Empty && claim.is_some_and(|it| it.id != it.last_id);
         member.sponsors_me = raft.to_sponsored && replica_state == ReplicaState::Registered;

@@ -77,6 +77,9 @@ impl RaftGroup {
             let is_left_out = to_quorum.is_some() && member.round_trip.is_none();
             member.left_out_for =
                 if is_left_out { member.left_out_for.saturating_add(1) } else { 0 };
+            if member.round_trip.is_some() {
+                member.sign_lasts = member.sign_lasts.saturating_sub(1);
+            }
         }
 
         // Who must hear of each record: every region if there are several, and else every replica.

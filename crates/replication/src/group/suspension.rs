@@ -27,7 +27,7 @@
 
 use std::time::Duration;
 
-use meridian_model::{Index, Instant, Lane, Peer};
+use meridian_model::{Index, Instant, Peer};
 use meridian_protocol::ReplicaState::{self, Empty, Registered, Restored, Unregistered, Vouched};
 use meridian_protocol::timing::{FAILURE_TIMEOUT, HEARTBEAT};
 
@@ -36,10 +36,9 @@ use super::{MemberState, RaftGroup};
 
 /// A member that has been out of reach for this long is presumed dead.
 const SILENCE: Duration = Duration::from_secs(60);
-/// Or for this long, after a sign that its process has ended.
-const SILENCE_AFTER_A_SIGN: Duration = Duration::from_millis(300);
-/// An older sign does not explain a silence.
-const SIGN_LASTS: Duration = Duration::from_secs(2);
+/// A sign that a member's process has ended was false if it is in reach for this many heartbeats
+/// more. That is twice as long as a link takes to be found broken.
+const SIGN_HEARTBEATS: u8 = 10;
 /// By when a word that the leader was given has reached the other survivor too.
 const WORD_SPREADS: Duration = Duration::from_secs(1);
 
@@ -52,25 +51,24 @@ pub(super) struct LastWord {
 }
 
 impl MemberState {
-    fn is_presumed_dead(&self, now: Instant) -> bool {
-        let silence = HEARTBEAT * self.left_out_for.into();
-        let explains = |at: Instant| at >= self.heard_at && now - at <= silence + SIGN_LASTS;
-        silence >= if self.ended_at.is_some_and(explains) { SILENCE_AFTER_A_SIGN } else { SILENCE }
+    fn is_presumed_dead(&self) -> bool {
+        (self.sign_lasts > 0 && self.round_trip.is_none())
+            || HEARTBEAT * self.left_out_for.into() >= SILENCE
     }
 }
 
 impl RaftGroup {
-    /// A connection that ends after a silence has only timed out.
-    pub(super) fn note_disconnection(&mut self, now: Instant, peer: Peer) {
-        for member in self.members.iter_mut().filter(|it| it.peer == peer && it.left_out_for == 0) {
-            member.ended_at = Some(now);
+    /// A connection that ends after a silence may only have timed out. If its process has ended, its
+    /// machine will refuse the next, unless the address has gone with the process, as a container's does.
+    pub(super) fn note_disconnection(&mut self, peer: Peer) {
+        if self.members.iter().any(|it| it.peer == peer && it.round_trip.is_some()) {
+            self.note_stop(peer);
         }
     }
 
-    pub(super) fn note_stop(&mut self, lane: Lane) {
-        let peer = self.config.me.in_lane(lane);
+    pub(super) fn note_stop(&mut self, peer: Peer) {
         for member in self.members.iter_mut().filter(|it| it.peer == peer) {
-            member.ended_at = Some(self.timer.due);
+            member.sign_lasts = SIGN_HEARTBEATS;
         }
     }
 
@@ -168,7 +166,7 @@ impl RaftGroup {
 
     pub(super) fn suspend_the_dead(&mut self, now: Instant) {
         if self.has_suspensions()
-            && let Some(dead) = self.members.iter().position(|it| it.is_presumed_dead(now))
+            && let Some(dead) = self.members.iter().position(MemberState::is_presumed_dead)
         {
             self.propose_suspension(now, dead);
         }

@@ -1,5 +1,7 @@
 //! One of three replicas is dead, and another restarts. See `journal/second-restart.md`.
 
+use meridian_model::Lane;
+use meridian_protocol::AdminCommand;
 use meridian_protocol::ReplicaState::{Empty, Superseded, Unregistered};
 use raft::eraftpb::MessageType::MsgAppendResponse;
 
@@ -131,6 +133,72 @@ fn a_member_that_is_only_silent_is_suspended_after_a_minute() {
         assert_eq!(rig.replica_state(1), Unregistered);
         assert_eq!(rig.registers(1, SURVIVORS), is_enough);
     }
+}
+
+/// What the survivors' hosts do each time that the third's machine refuses a connection.
+fn refuse_a_dial(rig: &mut GroupHarness) {
+    SURVIVORS.iter().for_each(|at| rig.admin(*at, |_| AdminCommand::HasStopped(Lane(2))));
+}
+
+fn survivors_suspend_the_third(rig: &mut GroupHarness) -> bool {
+    rig.reaches(SURVIVORS, |rig| SURVIVORS.iter().all(|at| is_suspended(rig, *at)))
+}
+
+#[test]
+fn a_member_that_is_killed_while_out_of_reach_is_suspended() {
+    let mut rig = led_by_the_first(3);
+    lose_the_third(&mut rig, 3);
+    rig.disconnect(2);
+    assert!(!survivors_suspend_the_third(&mut rig), "its connection may only have timed out");
+    refuse_a_dial(&mut rig);
+    assert!(survivors_suspend_the_third(&mut rig));
+}
+
+#[test]
+fn a_killed_member_whose_last_messages_come_late_is_suspended() {
+    let mut rig = led_by_the_first(3);
+    rig.disconnect(2);
+    rig.replay(2, 0, MsgAppendResponse);
+    lose_the_third(&mut rig, 3);
+    assert!(!survivors_suspend_the_third(&mut rig), "it has outlived that connection");
+    refuse_a_dial(&mut rig);
+    assert!(survivors_suspend_the_third(&mut rig));
+}
+
+#[test]
+fn a_killed_member_is_suspended_however_long_the_survivors_take_to_meet() {
+    let mut rig = led_by_the_first(3);
+    rig.disconnect(2);
+    rig.measure_links(|_, _| None);
+    (0..300).for_each(|_| rig.step(&[1]));
+    assert!(rig.reaches(&[0], |rig| !rig.leads(0)));
+    (0..300).for_each(|_| rig.step(&[0]));
+    lose_the_third(&mut rig, 3);
+    assert!(survivors_suspend_the_third(&mut rig));
+}
+
+#[test]
+fn a_killed_member_is_suspended_though_the_survivors_pings_keep_coming_late() {
+    let mut rig = led_by_the_first(3);
+    rig.disconnect(2);
+    for _ in 0..5 {
+        refuse_a_dial(&mut rig);
+        rig.measure_links(|_, _| None);
+        lose_the_third(&mut rig, 2);
+        (0..30).for_each(|_| rig.step(SURVIVORS));
+    }
+    assert!(survivors_suspend_the_third(&mut rig));
+}
+
+/// Followers send each other only pings, so member 1 has nothing else to show that the third lived on.
+#[test]
+fn a_member_that_stayed_in_reach_after_a_refusal_is_not_suspended_for_a_short_silence() {
+    let mut rig = led_by_the_first(3);
+    refuse_a_dial(&mut rig);
+    (0..10).for_each(|_| rig.measure_links(|_, _| Some(1)));
+    lose_the_third(&mut rig, 3);
+    assert!(rig.reaches(&[0], |rig| !rig.leads(0)) && rig.elects(1, SURVIVORS));
+    assert!(!survivors_suspend_the_third(&mut rig));
 }
 
 #[test]

@@ -4,10 +4,12 @@
 //! second, without waiting for the earlier ones. A lost attempt looks like a slow one, so most time
 //! out soon, and every few attempts one is given long enough for any network.
 
+use std::io;
+use std::io::ErrorKind::{BrokenPipe, ConnectionRefused, ConnectionReset, UnexpectedEof};
 use std::sync::Arc;
 use std::time::Duration;
 
-use anyhow::{Result, bail};
+use anyhow::{Error, Result, bail};
 use meridian_api::dial::connect_with;
 use meridian_api::trust::MaybeTlsStream;
 use tokio::io::AsyncWriteExt;
@@ -15,7 +17,7 @@ use tokio::task::JoinSet;
 use tokio::time::error::Elapsed;
 use tokio::time::{Instant, sleep_until, timeout};
 
-use super::hello::{Hello, mismatch};
+use super::hello::{Hello, HelloError, mismatch};
 use super::local_node::{LinkKey, LocalNode};
 use super::socket::{tune, widen_window};
 
@@ -60,7 +62,12 @@ impl<'a> Dialler<'a> {
             biased;
             Some(ended) = self.attempts.join_next() => match ended.ok()?.ok()? {
                 Ok(reached) => return Some(reached),
-                Err(error) => self.warn(error.to_string()),
+                Err(error) => {
+                    if is_refusal(&error) {
+                        self.node.report_refusal(self.key);
+                    }
+                    self.warn(error.to_string());
+                }
             },
             () = sleep_until(self.next_attempt), if may_start => self.start(),
             else => std::future::pending().await,
@@ -83,6 +90,18 @@ impl<'a> Dialler<'a> {
             self.last_warning = warning;
         }
     }
+}
+
+/// Whether nothing listens at the address. A proxy says so by hanging up before the hello. A node that
+/// is frozen or cut off says nothing.
+fn is_refusal(error: &Error) -> bool {
+    let cause = match error.downcast_ref() {
+        Some(HelloError::Io(cause)) => Some(cause),
+        _ => error.downcast_ref::<io::Error>(),
+    };
+    cause.is_some_and(|it| {
+        matches!(it.kind(), ConnectionRefused | ConnectionReset | BrokenPipe | UnexpectedEof)
+    })
 }
 
 async fn attempt(key: LinkKey, node: Arc<LocalNode>) -> Result<DialResult> {

@@ -6,6 +6,7 @@ use arc_swap::ArcSwap;
 use meridian_api::trust::Keyring;
 use meridian_model::Cluster;
 use meridian_model::cluster::Membership;
+use meridian_protocol::{AdminCommand, Input};
 use meridian_steward::NodeMessage;
 
 use super::NodeLayout;
@@ -48,6 +49,18 @@ impl LocalNode {
 
     pub(super) fn deliver_to_agent(&self, from: usize, message: NodeMessage, bytes: usize) {
         self.agent.offer(InboxItem::Node(from, message.into()), bytes);
+    }
+
+    /// Tells each replica here that the member of its group at the far end of this link has stopped.
+    pub(super) fn report_refusal(&self, link: LinkKey) {
+        let layout = self.layout.load();
+        for (own, inbox) in layout.inboxes.iter().filter(|(own, _)| own.lane().is_some()) {
+            for lane in layout.cluster.lanes() {
+                if layout.locate(own.in_lane(lane)) == Some((link.host, link.channel.to)) {
+                    inbox.offer(InboxItem::Input(Input::Admin(AdminCommand::HasStopped(lane))), 0);
+                }
+            }
+        }
     }
 
     /// Whether it is in another region, and has not been removed.

@@ -5,11 +5,11 @@ use bytes::Bytes;
 use meridian_api::trust::{Authority, Quota, Rights, Secrets, unix_seconds};
 use meridian_model::cluster::{ClusterFile, NodeConfig};
 use meridian_model::{ClusterId, Lane, Region};
-use meridian_protocol::{Input, SeedMessage};
+use meridian_protocol::{AdminCommand, Input, SeedMessage};
 use proptest::prelude::*;
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::tcp::{OwnedReadHalf, OwnedWriteHalf};
-use tokio::net::{TcpListener, TcpStream};
+use tokio::net::{TcpListener, TcpSocket, TcpStream};
 use tokio::runtime::Handle;
 use tokio::time::{Instant, sleep, sleep_until, timeout};
 
@@ -156,6 +156,39 @@ async fn a_role_is_told_of_a_lost_connection_after_its_last_message() {
         items.extend(more);
     }
     assert!(matches!(items[0], InboxItem::Message { from: A, .. }));
+}
+
+/// Sends to B until A has been told twice that B has stopped.
+async fn learn_twice_that_b_has_stopped(address: &str) {
+    let a = node(0, 1, address);
+    let inbox = Arc::clone(&a.local.layout.load().inboxes[&A]);
+    let learn = async {
+        for _ in 0..2 {
+            inbox.arrival().await;
+            let mut items = Vec::new();
+            inbox.take(&mut items);
+            let InboxItem::Input(Input::Admin(command)) = &items[0] else { panic!("no command") };
+            assert_eq!(*command, AdminCommand::HasStopped(Lane(1)));
+        }
+    };
+    tokio::select! {
+        () = chatter(&a, A, B) => {}
+        learnt = timeout(LONG, learn) => learnt.expect("each refusal is reported"),
+    }
+}
+
+#[tokio::test]
+async fn a_replica_is_told_of_each_dial_that_a_members_machine_refuses() {
+    let not_listening = TcpSocket::new_v4().unwrap();
+    not_listening.bind(([127, 0, 0, 1], 0).into()).unwrap();
+    learn_twice_that_b_has_stopped(&not_listening.local_addr().unwrap().to_string()).await;
+}
+
+#[tokio::test]
+async fn a_proxy_that_hangs_up_before_the_hello_has_refused_the_dial() {
+    let (proxy, address) = bind().await;
+    tokio::spawn(async move { while proxy.accept().await.is_ok() {} });
+    learn_twice_that_b_has_stopped(&address).await;
 }
 
 #[tokio::test]
