@@ -230,13 +230,20 @@ impl RaftGroup {
         let (mine, home) = (self.fitness(), self.config.me.region());
         let candidates = self.successors(now).filter_map(|(at, member)| {
             let advantage = member.fitness.advantage_over(&mine, member.peer.region() == home)?;
-            Some((advantage, member.fitness, at))
+            let is_credible = advantage == Advantage::FewerObstacles || self.is_near(member);
+            is_credible.then_some((advantage, member.fitness, at))
         });
         let (advantage, _, at) = candidates.min()?;
         let is_futile = advantage == Advantage::FewerStalls && self.holds_up_every_quorum();
         let must_wait = self.is_optional(advantage, at)
             && (self.stall_detector.has_handed_over() || self.is_serving_a_catch_up(now));
         (!is_futile && !must_wait).then_some((advantage, at))
+    }
+
+    /// Whether a member could have a nearer quorum than this replica's. Quorums overlap, so it would
+    /// be at most twice as far away as that. One behind a congested link reports what is seconds old.
+    fn is_near(&self, member: &MemberState) -> bool {
+        member.round_trip <= Some(2 * self.round_trip + FAILURE_TIMEOUT)
     }
 
     fn is_optional(&self, advantage: Advantage, to: usize) -> bool {

@@ -134,6 +134,15 @@ impl GroupHarness {
     /// Lets each replica measure its links, given the milliseconds that a ping takes from one to
     /// another, if it arrives. No other message is delayed or lost for that.
     pub(crate) fn measure_links(&mut self, delay: impl Fn(usize, usize) -> Option<u64>) {
+        self.measure_links_of(&Vec::from_iter(0..self.replicas.len()), delay);
+    }
+
+    /// The same, but the other replicas keep what they last measured.
+    pub(crate) fn measure_links_of(
+        &mut self,
+        members: &[usize],
+        delay: impl Fn(usize, usize) -> Option<u64>,
+    ) {
         let size = self.replicas.len();
         let peers = Vec::from_iter((0..size).map(|member| peer(size, member)));
         let mut links =
@@ -151,8 +160,8 @@ impl GroupHarness {
                 }
             }
         }
-        for (replica, links) in self.replicas.iter_mut().zip(&links) {
-            replica.group.update_fitness(links, FitnessInputs::default());
+        for &member in members {
+            self.replicas[member].group.update_fitness(&links[member], FitnessInputs::default());
         }
     }
 

@@ -68,6 +68,26 @@ fn with_a_broken_link_leadership_goes_to_the_region_that_reaches_both_others() {
     assert_eq!(settle(1, [Some(40), Some(120), None]), (0, 1));
 }
 
+/// What the central region says of its fitness was sent before its links filled.
+#[test]
+fn a_leader_does_not_stop_for_a_successor_behind_a_congested_link() {
+    let (mut rig, all) = (GroupHarness::bootstrapped(MERGER), Vec::from_iter(0..MERGER));
+    let with_queue_of = |queue_ms: u64| {
+        move |from: usize, to: usize| match (from / 3, to / 3) {
+            (here, there) if here == there => Some(1),
+            (1, _) | (_, 1) => Some(20 + queue_ms),
+            _ => Some(60),
+        }
+    };
+    rig.measure_links(with_queue_of(0));
+    rig.measure_links_of(&[0, 1, 2, 6, 7, 8], with_queue_of(1_000));
+    assert!(rig.elects(0, &all));
+    assert!(!rig.reaches(&all, |rig| !rig.replicas[0].group.has_room(100)));
+
+    rig.measure_links(with_queue_of(0));
+    assert!(rig.reaches(&all, |rig| (3..6).any(|central| rig.leads(central))));
+}
+
 /// Its records are held up until the invitations have stopped. It then accepts the next one, or none.
 #[test]
 fn a_successor_that_catches_up_too_late_is_invited_once_more() {

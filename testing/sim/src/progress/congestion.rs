@@ -69,13 +69,14 @@ fn others_go_on(seed: u64, congested: Region, bytes_per_s: u32) -> bool {
     verdict.get()
 }
 
-/// Of twelve seeds from this one, with the leader's region congested.
-fn misses_of_the_bound(first: u64) -> usize {
+/// Those of twelve seeds from this one that miss it, with the leader's region congested.
+fn misses_of_the_bound(first: u64) -> Vec<u64> {
     let runs = (first..).zip([60_000, 100_000, 140_000, 180_000].repeat(3));
     std::thread::scope(|scope| {
         let run = |(seed, width)| scope.spawn(move || others_go_on(seed, CENTRAL, width));
         let runs = Vec::from_iter(runs.map(run));
-        runs.into_iter().map(|it| it.join().unwrap()).filter(|is_in_time| !is_in_time).count()
+        let results = (first..).zip(runs.into_iter().map(|it| it.join().unwrap()));
+        results.filter(|(_, is_in_time)| !is_in_time).map(|(seed, _)| seed).collect()
     })
 }
 
@@ -83,6 +84,7 @@ fn misses_of_the_bound(first: u64) -> usize {
 #[test]
 fn a_congested_region_that_leads_holds_up_no_other() {
     for first in (0..180).step_by(12) {
-        assert_eq!(misses_of_the_bound(first), 0, "another region was held up");
+        let seeds = misses_of_the_bound(first);
+        assert!(seeds.is_empty(), "another region was held up, in seeds {seeds:?}");
     }
 }
