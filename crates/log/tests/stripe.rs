@@ -5,6 +5,7 @@ mod support;
 use std::num::NonZeroU32;
 use std::time::Duration;
 
+use bytes::Bytes;
 use meridian_log::{StripeLog, dedup_snapshot};
 use meridian_model::api::{Ack, IdempotencyKey};
 use meridian_model::{
@@ -347,11 +348,56 @@ fn a_dedup_snapshot_is_brought_up_to_date_a_little_at_a_time() {
         leader.commit();
     }
     let (batches, through) = (leader.log.group.committed(), leader.log.length().batches);
-    let mut builder = dedup_snapshot::DedupSnapshotBuilder::open(&[], through).unwrap();
+    let mut builder = dedup_snapshot::DedupSnapshotBuilder::open(Bytes::new(), through).unwrap();
     let steps = (1..).find(|_| builder.advance(batches, 2_000).unwrap());
     assert_eq!(steps, Some(10));
-    let at_once = dedup_snapshot::extend(&[], through, batches, [].iter());
-    assert_eq!(Some(builder.finish([].iter())), at_once);
+    let at_once = dedup_snapshot::extend(Bytes::new(), through, batches, [].iter());
+    assert_eq!(builder.finish([].iter(), usize::MAX), at_once);
+}
+
+/// Each of so many clients writes once. Returns the run that gives those writes positions.
+fn write_from(leader: &mut StripeHarness, clients: u32) -> BatchRun {
+    let from = leader.log.length();
+    for client in 0..clients {
+        leader.next.client = client;
+        leader.write(Ack::Global, 8);
+    }
+    leader.commit();
+    let growth = StripeGrowth { stripe: Stripe(0), from, to: leader.log.length() };
+    BatchRun { origin: Origin::default(), growth, first: Position(1_000 + from.writes.0) }
+}
+
+#[test]
+fn a_large_table_is_saved_a_little_at_a_time_while_writes_go_on() {
+    let mut leader = StripeHarness::elected();
+    let run = write_from(&mut leader, 500);
+    leader.log.on_placed(&run);
+    let (mut runs, mut steps) = (vec![run], 0);
+    let saved = loop {
+        steps += 1;
+        if let Some(saved) = leader.log.continue_checkpoint(2_000, &mut leader.disk) {
+            break saved;
+        }
+        runs.push(write_from(&mut leader, 3));
+        leader.log.on_placed(&runs[steps]);
+    };
+    assert!(steps > saved.len() / 2_000, "{} bytes took {steps} steps", saved.len());
+    assert_eq!(dedup_snapshot::reach(&saved), Some(run.growth.to.batches));
+
+    let whole = leader.log.checkpoint(&mut leader.disk);
+    assert!(!leader.log.has_gaps(), "the runs that came meanwhile were forgotten");
+    leader.answers();
+    leader.next.client = 0;
+    assert_eq!(leader.send_first(Ack::Global, 8), [Ok(WriteAck::Global(Position(1_000)))]);
+
+    // Another region gets the same table from either, once it has applied the later batches.
+    let (batches, through) = (leader.log.group.committed(), leader.log.length().batches);
+    let mut builder = dedup_snapshot::DedupSnapshotBuilder::open(saved.clone(), through).unwrap();
+    let reading = (1..).find(|_| builder.advance(batches, 2_000).unwrap()).unwrap();
+    let (writing, built) =
+        (1..).find_map(|step| Some((step, builder.finish(runs.iter(), 2_000)?))).unwrap();
+    assert!(reading.min(writing) > saved.len() / 4_000, "{reading} steps, and then {writing}");
+    assert_eq!(Some(built), dedup_snapshot::extend(whole, through, batches, [].iter()));
 }
 
 /// The first may be lost with its leader, and then a copy of the second could run elsewhere. So the

@@ -22,12 +22,16 @@ mod read_ahead;
 mod retention;
 mod router;
 mod silence;
+mod standing_queues;
 mod tape;
 mod vouching;
 
 pub use catch_up::CatchUpCredit;
 pub use catch_up_pace::CatchUpPace;
-pub use dedup::{DedupResult, DedupTable, IDS_KEPT_FOR, MemorySize, Refusals, SESSIONS_BYTES};
+pub use dedup::{
+    DedupResult, DedupTable, IDS_KEPT_FOR, MemorySize, OutcomePass, Refusals, SESSIONS_BYTES,
+    TableDecoder,
+};
 pub use disk_queue::DiskQueue;
 pub use divergence::Dissenters;
 pub use follower::{EARLY_BYTES, Follower, TapeSource};
@@ -39,6 +43,7 @@ pub use publisher::{Publisher, RecordSource};
 pub use retention::Retention;
 pub use router::{Router, StandbyRouter, spares};
 pub use silence::SilenceDetector;
+pub use standing_queues::StandingQueues;
 pub use tape::{CommittedTape, Tape};
 pub use vouching::{addressees_of_word, awaiting_word};
 

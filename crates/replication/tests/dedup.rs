@@ -9,7 +9,7 @@ use meridian_model::api::IdempotencyKey;
 use meridian_model::{Changes, Fingerprint, LogExtent, LogTime, Position, RequestId, Stamp, codec};
 use meridian_protocol::{CorrelationId, DenialReason};
 use meridian_replication::{
-    DedupResult, DedupTable, IDS_KEPT_FOR, MemorySize, Refusals, SESSIONS_BYTES,
+    DedupResult, DedupTable, IDS_KEPT_FOR, MemorySize, Refusals, SESSIONS_BYTES, TableDecoder,
 };
 use proptest::prelude::*;
 use serde::{Deserialize, Serialize};
@@ -293,7 +293,8 @@ fn by_age_the_clients_of_a_full_table_can_neither_go_on_filling_it_nor_be_forgot
         let keys = (0..10_000).map(|client| key_for(client, sequence, 1));
         taken.extend(keys.filter(|key| run(&mut table, key, weight)));
     }
-    let weight: usize = table.outcomes_mut().map(|outcome| outcome.weight + 32).sum();
+    let (mut pass, mut weight) = (table.start_pass(), 0);
+    assert!(table.continue_pass(&mut pass, usize::MAX, |outcome| weight += outcome.weight + 32));
     assert!(weight <= SESSIONS_BYTES && codec::encoded_len(&table) <= SESSIONS_BYTES);
     assert!(!run(&mut table, &key_for(9_999, 65, 1), 350));
     assert!(taken.iter().all(|key| is_seen(&table, key)));
@@ -537,6 +538,45 @@ fn a_snapshot_is_the_table_as_it_was_however_that_changes_meanwhile() {
     table.start_snapshot(&());
     table.sweep_by_age(after(3 * IDS_KEPT_FOR), 3);
     assert!(!table.has_snapshot(), "its sessions are gone");
+}
+
+#[test]
+fn a_pass_misses_no_outcome_though_names_are_forgotten_meanwhile() {
+    let (mut table, visitor) = (DedupTable::default(), |nth| visitor(1, 64, nth));
+    (0..100).for_each(|nth| assert!(run(&mut table, &visitor(nth), 0)));
+    let (mut pass, mut nth) = (table.start_pass(), 100);
+    while !table.continue_pass(&mut pass, 1, |it| it.run = usize::MAX) {
+        assert!(run(&mut table, &visitor(nth), 0));
+        nth += 1;
+    }
+    let kept = Vec::from_iter((0..100).filter_map(|nth| match table.lookup(&visitor(nth)) {
+        DedupResult::Seen(outcome) => Some(outcome.run),
+        _ => None,
+    }));
+    assert!((1..100).contains(&kept.len()), "{} names were kept", kept.len());
+    assert!(kept.iter().all(|run| *run == usize::MAX));
+}
+
+#[test]
+fn a_table_that_is_decoded_in_steps_is_the_same_as_one_that_is_decoded_whole() {
+    let mut table = DedupTable::default();
+    for nth in 0..900 {
+        let key = held_by(nth % 7, DEFAULT_KIB, key_for(nth % 50, nth as u64, 0));
+        assert!(run(&mut table, &key, nth % 3) && run(&mut table, &visitor(9, 16, nth), 0));
+    }
+    let (encoded, is_undone) = (codec::encode(&table), |it: &TestOutcome| it.weight == 1);
+    table.undo(is_undone);
+    for step_bytes in [0, 1_000, usize::MAX] {
+        let rest = &mut &encoded[..];
+        let mut decoder = TableDecoder::new(rest).unwrap();
+        let step = |nth| Some((nth, decoder.advance(rest, step_bytes, is_undone).unwrap()?));
+        let (steps, decoded) = (1..).find_map(step).unwrap();
+        assert!(rest.is_empty() && steps > encoded.len() / step_bytes.saturating_add(200));
+        assert_eq!(
+            (codec::encode(&decoded), decoded.status()),
+            (codec::encode(&table), table.status())
+        );
+    }
 }
 
 #[test]

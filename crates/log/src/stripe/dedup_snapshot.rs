@@ -5,11 +5,11 @@
 //! includes that part, so a snapshot is never rolled back. Any replica that holds the later batches
 //! and their positions can bring it up to date.
 
-use bytes::Bytes;
+use bytes::{Buf, Bytes};
 use meridian_model::{BatchNumber, codec};
 use meridian_protocol::UnpackedBatch;
 use meridian_protocol::records::{BatchRun, StripeLength};
-use meridian_replication::{CommittedTape, DedupResult, IDS_KEPT_FOR};
+use meridian_replication::{CommittedTape, DedupResult, IDS_KEPT_FOR, TableDecoder};
 
 use super::StripeState;
 use super::locator::{WriteLocation, WriteLocator};
@@ -26,30 +26,52 @@ pub fn reach(snapshot: &[u8]) -> Option<BatchNumber> {
 /// Extends the snapshot to cover the batches through `through`, which must be folded, with the
 /// positions that `runs` give them. `None` if a batch is missing or the snapshot is malformed.
 pub fn extend<'a>(
-    snapshot: &[u8],
+    snapshot: Bytes,
     through: BatchNumber,
     batches: CommittedTape<'_>,
     runs: impl Iterator<Item = &'a BatchRun>,
 ) -> Option<Bytes> {
     let mut builder = DedupSnapshotBuilder::open(snapshot, through)?;
     builder.advance(batches, u64::MAX)?;
-    Some(builder.finish(runs))
+    builder.finish(runs, usize::MAX)
 }
 
-/// Does what [`extend`] does, incrementally. Seconds of a busy log take too long for one tick.
+/// Does what [`extend`] does, incrementally. Neither a large table nor seconds of a busy log fit in
+/// one tick.
 pub struct DedupSnapshotBuilder {
     state: StripeState,
+    /// Until the old snapshot has been read: its table, and the bytes that are left.
+    unread: Option<(TableDecoder<WriteLocation>, Bytes)>,
+    /// Once all the batches have been applied.
+    locator: Option<WriteLocator>,
     pub through: BatchNumber,
 }
 
 impl DedupSnapshotBuilder {
-    pub fn open(snapshot: &[u8], through: BatchNumber) -> Option<Self> {
-        Some(Self { state: open(snapshot)?, through })
+    pub fn open(snapshot: Bytes, through: BatchNumber) -> Option<Self> {
+        let (mut state, mut unread) = (StripeState::default(), None);
+        if !snapshot.is_empty() {
+            let rest = &mut &snapshot[..];
+            (state.folded, state.length, state.time, state.measured) = codec::take(rest).ok()?;
+            state.length = state.folded;
+            let table = TableDecoder::new(rest).ok()?;
+            unread = Some((table, snapshot.slice_ref(rest)));
+        }
+        Some(Self { state, unread, locator: None, through })
     }
 
-    /// Applies about `bytes` of batches, and returns whether that was the last. `None` if one is
-    /// missing.
+    /// Reads about `bytes` of the old snapshot and of batches, and returns whether that was the last.
+    /// `None` if a batch is missing or the snapshot is malformed.
     pub fn advance(&mut self, batches: CommittedTape<'_>, bytes: u64) -> Option<bool> {
+        if let Some((decoder, unread)) = &mut self.unread {
+            let (rest, bytes) = (&mut &unread[..], bytes.try_into().unwrap_or(usize::MAX));
+            let table = decoder.advance(rest, bytes, is_after(self.state.folded)).ok()?;
+            let read = unread.len() - rest.len();
+            unread.advance(read);
+            let Some(table) = table else { return Some(false) };
+            self.state.prerequisites = codec::decode(unread).ok()?;
+            (self.state.dedup, self.unread) = (table, None);
+        }
         let enough = self.state.length.bytes.saturating_add(bytes);
         while self.state.length.batches < self.through && self.state.length.bytes < enough {
             let batch = batches.get(self.state.length.batches.next())?;
@@ -66,13 +88,25 @@ impl DedupSnapshotBuilder {
         Some(self.state.length.batches >= self.through)
     }
 
-    pub fn finish<'a>(mut self, runs: impl Iterator<Item = &'a BatchRun>) -> Bytes {
-        let mut locator = WriteLocator::default();
-        runs.for_each(|run| locator.learn(run));
-        self.state.record_positions(&locator);
+    /// Encodes about `bytes` more of the new snapshot, and returns it if it is finished. Only the first
+    /// call reads `runs`.
+    pub fn finish<'a>(
+        &mut self,
+        runs: impl Iterator<Item = &'a BatchRun>,
+        bytes: usize,
+    ) -> Option<Bytes> {
+        let locator = self.locator.get_or_insert_with(|| {
+            let mut locator = WriteLocator::default();
+            runs.for_each(|run| locator.learn(run));
+            locator
+        });
         self.state.folded = self.state.length;
-        codec::encode(&self.state)
+        Some(self.state.save(locator, bytes)?.encoded)
     }
+}
+
+fn is_after(end: StripeLength) -> impl Fn(&WriteLocation) -> bool {
+    move |it| matches!(it, WriteLocation::Regional(offset) if *offset > end.writes)
 }
 
 /// The state at the snapshot's [`reach`], without the writes that were not yet folded.
@@ -80,7 +114,6 @@ pub(super) fn open(snapshot: &[u8]) -> Option<StripeState> {
     let mut state =
         if snapshot.is_empty() { StripeState::default() } else { codec::decode(snapshot).ok()? };
     state.length = state.folded;
-    let end = state.length.writes;
-    state.dedup.undo(|it| matches!(it, WriteLocation::Regional(offset) if *offset > end));
+    state.dedup.undo(is_after(state.folded));
     Some(state)
 }

@@ -3,11 +3,12 @@
 use std::cmp::{max_by_key, min_by_key};
 use std::time::Duration;
 
+use bytes::Bytes;
 use meridian_model::api::IdempotencyKey;
-use meridian_model::{Changes, LogTime, codec};
+use meridian_model::{BatchNumber, Changes, LogTime, StripeOffset, codec};
 use meridian_protocol::records::{BatchId, BatchRecord, StripeLength};
 use meridian_protocol::{UnpackedBatch, WriteSlice};
-use meridian_replication::DedupTable;
+use meridian_replication::{DedupTable, OutcomePass};
 use serde::{Deserialize, Serialize};
 
 use super::locator::{WriteLocation, WriteLocator};
@@ -27,6 +28,28 @@ pub(crate) struct StripeState {
     pub(super) measured: LogTime,
     pub(super) dedup: WriteIds,
     pub(super) prerequisites: Prerequisites,
+    #[serde(skip)]
+    pub(super) saving: Option<SaveProgress>,
+}
+
+#[derive(Debug)]
+pub(super) struct SaveProgress {
+    /// Until it has ended. The state is then encoded as it was at that moment.
+    pass: Option<OutcomePass>,
+    /// The pass records the positions of this much of the log.
+    placed: StripeLength,
+    through: BatchNumber,
+    has_gaps: bool,
+}
+
+pub(super) struct SavedState {
+    pub(super) encoded: Bytes,
+    /// The last batch applied.
+    pub(super) through: BatchNumber,
+    /// No write through here needs its run any longer.
+    pub(super) located: StripeOffset,
+    /// Whether some of those had a position that this replica missed.
+    pub(super) has_gaps: bool,
 }
 
 impl StripeState {
@@ -60,21 +83,40 @@ impl StripeState {
         }
     }
 
-    /// Replaces offsets in the dedup table with positions. Returns `false` if any position was
-    /// missed.
-    pub(super) fn record_positions(&mut self, locator: &WriteLocator) -> bool {
-        let mut is_complete = true;
-        for location in self.dedup.outcomes_mut() {
-            let refined = locator.refine(*location);
-            is_complete &= refined.is_some();
-            *location = refined.unwrap_or(*location);
+    /// Replaces offsets in the dedup table with positions, and then encodes the state. Each call does
+    /// about so many `bytes` of that, and batches may be applied between calls.
+    pub(super) fn save(&mut self, locator: &WriteLocator, bytes: usize) -> Option<SavedState> {
+        let Self { folded, length, time, measured, dedup, prerequisites, saving } = self;
+        let SaveProgress { pass, placed, through, has_gaps } =
+            saving.get_or_insert_with(|| SaveProgress {
+                pass: Some(dedup.start_pass()),
+                placed: min_by_key(locator.placed, *length, |length| length.batches),
+                through: BatchNumber::ZERO,
+                has_gaps: false,
+            });
+        if let Some(unfinished) = pass {
+            let locate = |location: &mut WriteLocation| {
+                if matches!(*location, WriteLocation::Regional(it) if it <= placed.writes) {
+                    let refined = locator.refine(*location);
+                    *has_gaps |= refined.is_none();
+                    *location = refined.unwrap_or(*location);
+                }
+            };
+            if !dedup.continue_pass(unfinished, bytes, locate) {
+                return None;
+            }
+            // A dedup snapshot with gaps must not take the place of one without.
+            if !*has_gaps {
+                *folded = max_by_key(*placed, *folded, |length| length.batches);
+            }
+            prerequisites.forget_through(folded.batches);
+            dedup.start_snapshot_between(&(&folded, &length, time, measured), prerequisites);
+            (*pass, *through) = (None, length.batches);
         }
-        // A dedup snapshot with gaps must not take the place of one without.
-        if is_complete {
-            let placed = min_by_key(locator.placed, self.length, |length| length.batches);
-            self.folded = max_by_key(placed, self.folded, |length| length.batches);
-        }
-        self.prerequisites.forget_through(self.folded.batches);
-        is_complete
+        let encoded = dedup.continue_snapshot(bytes)?.into();
+        let saved =
+            SavedState { encoded, through: *through, located: placed.writes, has_gaps: *has_gaps };
+        *saving = None;
+        Some(saved)
     }
 }

@@ -15,6 +15,7 @@
 mod by_age;
 mod entries;
 mod forgetting;
+mod in_steps;
 mod prefetch;
 mod quota;
 mod reclaim;
@@ -34,6 +35,7 @@ use meridian_protocol::status::{DedupStatus, QuotaUse};
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
 
 pub use self::forgetting::IDS_KEPT_FOR;
+pub use self::in_steps::{OutcomePass, TableDecoder};
 pub use self::quota::SESSIONS_BYTES;
 use self::quota::{DedupQuota, GATEWAYS, SHARED_BYTES, permanent_part};
 pub use self::refusals::Refusals;
@@ -351,12 +353,6 @@ impl<T: MemorySize> DedupTable<T> {
             bytes: accounts.map(|account| account.bytes() as u64).sum(),
             fullest: own.fold(shared, |a, b| if b.ratio() > a.ratio() { b } else { a }),
         }
-    }
-
-    /// The caller must not change any outcome's weight.
-    pub fn outcomes_mut(&mut self) -> impl Iterator<Item = &mut T> {
-        let sessions = self.accounts.values_mut().flat_map(|account| account.clients.values_mut());
-        sessions.flat_map(ClientSession::entries_mut).map(|entry| &mut entry.outcome)
     }
 
     /// Calls `merge` for every request that both tables remember, with its outcome in each.

@@ -84,10 +84,16 @@ impl<T: Serialize> DedupTable<T> {
     /// [`DedupTable::insert`], [`DedupTable::touch`] and the sweeps may change the table.
     /// [`DedupTable::sweep_by_age`] may abandon it.
     pub fn start_snapshot(&mut self, more: &impl Serialize) {
+        self.start_snapshot_between(&(), more);
+    }
+
+    /// The same, with something `before` the table too.
+    pub fn start_snapshot_between(&mut self, before: &impl Serialize, more: &impl Serialize) {
         let end = encode(&(self.holders_bytes, self.borrowed, &self.horizons, self.swept, more));
         // Sessions are charged for more than their encoding, so this is seldom copied to grow.
         let room = self.accounts.values().map(QuotaAccount::bytes).sum::<usize>();
         let mut encoded = Vec::with_capacity(room + end.len());
+        codec::encode_into(before, &mut encoded);
         // A map is encoded as its length, and then each key with its value.
         codec::encode_into(&self.accounts.len(), &mut encoded);
         let accounts = self.accounts.iter().map(|(name, account)| {

@@ -105,7 +105,7 @@ impl StripeReplica {
     pub(super) fn on_dedup_snapshot(&mut self, now: Instant, log: Origin, snapshot: Bytes) {
         let Some(reach) = dedup_snapshot::reach(&snapshot) else { return };
         if let Some(Some(mirror)) = self.batches.mirrors.get_mut(log.region.index()) {
-            if Some(reach) > dedup_snapshot::reach(snapshot_in(&mirror.tape)) {
+            if Some(reach) > dedup_snapshot::reach(&snapshot_in(&mirror.tape)) {
                 mirror.tape.set_checkpoint(reach.into(), snapshot, &mut self.disk);
             }
         } else if let Some(epoch_end) = self.unfetched() {
@@ -119,14 +119,14 @@ impl StripeReplica {
     /// The last batch that another region's dedup snapshot covers.
     pub(super) fn dedup_snapshot_reach(&self, region: Region) -> Option<BatchNumber> {
         let mirror = self.batches.mirrors[region.index()].as_ref()?;
-        dedup_snapshot::reach(snapshot_in(&mirror.tape))
+        dedup_snapshot::reach(&snapshot_in(&mirror.tape))
     }
 
     /// Brings another region's dedup snapshot up to `through`, which this replica has fed.
     pub(super) fn extend_dedup_snapshot(&mut self, region: Region, through: BatchNumber) {
         let Some(mirror) = &mut self.batches.mirrors[region.index()] else { return };
         let (old, runs) = (snapshot_in(&mirror.tape), self.trim_points.runs(self.fed.fold, region));
-        if dedup_snapshot::reach(old) < Some(through)
+        if dedup_snapshot::reach(&old) < Some(through)
             && let Some(new) = dedup_snapshot::extend(old, through, mirror.tape.committed(), runs)
         {
             mirror.tape.set_checkpoint(through.into(), new, &mut self.disk);
@@ -138,7 +138,7 @@ impl StripeReplica {
     pub(super) fn start_dedup_snapshot(&mut self, region: Region, through: BatchNumber) {
         let Some(mirror) = &self.batches.mirrors[region.index()] else { return };
         let (old, builders) = (snapshot_in(&mirror.tape), &mut self.transition.builders);
-        if dedup_snapshot::reach(old) < Some(through) && !builders.contains_key(&region) {
+        if dedup_snapshot::reach(&old) < Some(through) && !builders.contains_key(&region) {
             builders.extend(DedupSnapshotBuilder::open(old, through).map(|it| (region, it)));
         }
     }
@@ -150,13 +150,12 @@ impl StripeReplica {
         };
         let mirror = self.batches.mirrors[region.index()].as_mut().expect("it is another region");
         let (through, bytes) = (builder.through, self.budget.tail_bytes as u64 / BUILD_FRACTION);
-        let is_wanted = dedup_snapshot::reach(snapshot_in(&mirror.tape)) < Some(through);
-        match is_wanted.then(|| builder.advance(mirror.tape.committed(), bytes)).flatten() {
-            Some(true) => {
-                let new = builder.finish(self.trim_points.runs(self.fed.fold, region));
-                mirror.tape.set_checkpoint(through.into(), new, &mut self.disk);
-            }
-            Some(false) => drop(self.transition.builders.insert(region, builder)),
+        let is_wanted = dedup_snapshot::reach(&snapshot_in(&mirror.tape)) < Some(through);
+        let is_read = is_wanted.then(|| builder.advance(mirror.tape.committed(), bytes)).flatten();
+        let runs = self.trim_points.runs(self.fed.fold, region);
+        match is_read.map(|it| it.then(|| builder.finish(runs, bytes as usize)).flatten()) {
+            Some(Some(new)) => mirror.tape.set_checkpoint(through.into(), new, &mut self.disk),
+            Some(None) => drop(self.transition.builders.insert(region, builder)),
             None => {}
         }
         !self.transition.builders.is_empty()
@@ -210,8 +209,7 @@ impl StripeReplica {
         let is_open = epoch_end.is_none();
         self.extend_dedup_snapshot(log.region, end);
         let snapshot = snapshot_in(&self.batches.mirrors[log.region.index()].as_ref()?.tape);
-        (is_open || dedup_snapshot::reach(snapshot) == Some(end))
-            .then(|| Bytes::copy_from_slice(snapshot))
+        (is_open || dedup_snapshot::reach(&snapshot) == Some(end)).then_some(snapshot)
     }
 
     /// The end of the previous epoch, while this replica lacks the dedup snapshot to start from.
@@ -227,6 +225,6 @@ impl StripeReplica {
     }
 }
 
-fn snapshot_in(tape: &Tape) -> &[u8] {
-    tape.checkpoint().map_or(&[], |(_, snapshot)| snapshot)
+fn snapshot_in(tape: &Tape) -> Bytes {
+    tape.checkpoint().map(|(_, snapshot)| snapshot.clone()).unwrap_or_default()
 }

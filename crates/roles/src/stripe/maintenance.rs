@@ -5,6 +5,7 @@
 
 use std::collections::{BTreeMap, VecDeque};
 
+use bytes::Bytes;
 use meridian_model::{BatchNumber, FoldNumber, Instant, LogHistory, Peer, Region, codec};
 use meridian_protocol::planted::Bug;
 use meridian_protocol::records::{self, BatchRun, CommitBatch, Watermark};
@@ -47,6 +48,8 @@ pub(super) struct TrimPoints {
     last_runs: BTreeMap<Region, LastRuns>,
     /// Through what has been fed. As saved, it reaches past the base of the commit batches.
     pub(super) history: LogHistory,
+    /// Where the checkpoint that is being made began. It has no later fold's positions.
+    saving: Option<TrimPoint>,
     /// Where the tapes are to be cut, once the dedup snapshots reach that far.
     trimming: Option<TrimPoint>,
 }
@@ -57,7 +60,7 @@ impl TrimPoints {
             commit_batches.checkpoint().map(|(_, state)| records::read(state)).unwrap_or_default();
         let batches = passed.last().map(|last| last.batches.clone());
         let batches = batches.unwrap_or_else(|| vec![BatchNumber::ZERO; regions]);
-        Self { passed, skipped, batches, last_runs, history, trimming: None }
+        Self { passed, skipped, batches, last_runs, history, saving: None, trimming: None }
     }
 
     /// Takes the last runs and the history from the checkpoint that came with a rebase.
@@ -136,8 +139,8 @@ impl TrimPoints {
         last.drain(..settled.min(last.len().saturating_sub(kept)));
     }
 
-    fn add(&mut self, fold: FoldNumber, commit_batches: &mut Tape, disk: &mut DiskQueue) {
-        if self.passed.last().is_some_and(|last| last.fold >= fold) {
+    fn add(&mut self, point: TrimPoint, commit_batches: &mut Tape, disk: &mut DiskQueue) {
+        if self.passed.last().is_some_and(|last| last.fold >= point.fold) {
             return;
         }
         let base = self.feed_base(commit_batches.committed());
@@ -145,7 +148,7 @@ impl TrimPoints {
         if self.passed.len() >= TRIM_POINTS {
             self.passed = self.passed.iter().step_by(2).cloned().collect();
         }
-        self.passed.push(TrimPoint { fold, batches: self.batches.clone() });
+        self.passed.push(point);
         self.save(commit_batches, disk);
     }
 
@@ -182,26 +185,40 @@ impl StripeReplica {
         // A backlog that is held waits for a checkpoint, as writes do that are refused.
         let log =
             if self.intake.holds_backlog { log.max(self.budget.refuse_bytes + 1) } else { log };
-        if self.trim_points.trimming.is_none()
+        let TrimPoints { saving, trimming, batches, .. } = &mut self.trim_points;
+        if saving.is_none()
+            && trimming.is_none()
             && self.checkpoint_schedule.is_due(now, &self.budget, log, checkpoint)
         {
-            self.checkpoint(now, effects);
+            *saving = Some(TrimPoint { fold: self.fed.fold, batches: batches.clone() });
+        }
+        if saving.is_some()
+            && let step = self.budget.checkpoint_step_bytes
+            && let Some(saved) = self.batches.log.continue_checkpoint(step, &mut self.disk)
+            && let Some(point) = saving.take()
+        {
+            self.on_checkpoint(now, point, &saved, effects);
         }
         let is_building = self.advance_dedup_snapshots();
         if let Some(point) = self.trim_points.trimming.take_if(|_| !is_building) {
             self.trim(point);
         }
-        is_building
+        is_building || self.trim_points.saving.is_some()
     }
 
-    fn checkpoint(&mut self, now: Instant, effects: &mut Vec<Effect>) {
+    fn on_checkpoint(
+        &mut self,
+        now: Instant,
+        point: TrimPoint,
+        dedup_snapshot: &Bytes,
+        effects: &mut Vec<Effect>,
+    ) {
         self.drop_old_runs();
         self.feed.is_pressed = self.low_on_disk || self.log_bytes() > self.budget.retain_bytes;
-        self.trim_points.add(self.fed.fold, &mut self.commit_batches.tape, &mut self.disk);
-        let dedup_snapshot = self.batches.log.checkpoint(&mut self.disk);
+        self.trim_points.add(point, &mut self.commit_batches.tape, &mut self.disk);
         self.checkpoint_bytes = dedup_snapshot.len();
         self.ask_for_saves(effects);
-        self.send_dedup_snapshot(&dedup_snapshot, effects);
+        self.send_dedup_snapshot(dedup_snapshot, effects);
         self.fetch_positions(effects);
         let saved =
             Watermark { fold: self.commit_batches.tape.synced().into(), ..Watermark::default() };
