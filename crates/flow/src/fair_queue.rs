@@ -1,7 +1,18 @@
 //! Self-clocked fair queueing, which nests: each key gets an equal share of the work that is served,
 //! so a small call passes another key's large one.
+//!
+//! A large call may so be passed for longer than it can wait. Its key then keeps its place for the retry,
+//! or each would start again from the back, and none be served.
 
 use std::collections::BTreeMap;
+
+/// The most places that one queue keeps for keys that have no call in it.
+const KEPT_PLACES: usize = 1_024;
+
+pub(crate) trait QueueKey: Ord + Clone {
+    /// Whether its place is kept when its last call is withdrawn.
+    fn keeps_its_place(&self) -> bool;
+}
 
 /// A call's id, and its weight. Ids rise with the time of arrival.
 pub(crate) type Entry = (u64, u64);
@@ -42,8 +53,10 @@ impl Queue for BTreeMap<u64, u64> {
 type Turn = (u64, u64);
 
 pub(crate) struct FairQueue<K, Q> {
-    /// None of these is empty.
-    queues: BTreeMap<K, (Turn, Q)>,
+    /// None of these is empty. Each has the virtual time at which it began to wait for its turn.
+    queues: BTreeMap<K, (u64, Turn, Q)>,
+    /// The same times, for keys whose last call was withdrawn.
+    kept: BTreeMap<K, u64>,
     order: BTreeMap<Turn, K>,
     virtual_time: u64,
     turns: u64,
@@ -52,13 +65,14 @@ pub(crate) struct FairQueue<K, Q> {
 
 impl<K, Q> Default for FairQueue<K, Q> {
     fn default() -> Self {
-        Self { queues: BTreeMap::new(), order: BTreeMap::new(), virtual_time: 0, turns: 0, len: 0 }
+        let (queues, kept, order) = Default::default();
+        Self { queues, kept, order, virtual_time: 0, turns: 0, len: 0 }
     }
 }
 
 impl<K: Ord + Clone, Q> FairQueue<K, Q> {
     pub(crate) fn get(&self, key: &K) -> Option<&Q> {
-        self.queues.get(key).map(|(_, queue)| queue)
+        self.queues.get(key).map(|(.., queue)| queue)
     }
 
     /// How many keys have a call queued.
@@ -68,13 +82,14 @@ impl<K: Ord + Clone, Q> FairQueue<K, Q> {
 
     fn give_turn(&mut self, key: &K, queue: Q, weight: u64) {
         self.turns += 1;
-        let turn = (self.virtual_time + weight, self.turns);
+        let start = self.kept.remove(key).unwrap_or(self.virtual_time);
+        let turn = (start + weight, self.turns);
         self.order.insert(turn, key.clone());
-        self.queues.insert(key.clone(), (turn, queue));
+        self.queues.insert(key.clone(), (start, turn, queue));
     }
 }
 
-impl<K: Ord + Clone, Q: Queue> Queue for FairQueue<K, Q> {
+impl<K: QueueKey, Q: Queue> Queue for FairQueue<K, Q> {
     type Path = (K, Q::Path);
 
     fn head(&self) -> Option<Entry> {
@@ -89,19 +104,24 @@ impl<K: Ord + Clone, Q: Queue> Queue for FairQueue<K, Q> {
         if !self.queues.contains_key(key) {
             self.give_turn(key, Q::default(), entry.1);
         }
-        self.queues.get_mut(key).expect("it has a turn").1.insert(rest, entry);
+        self.queues.get_mut(key).expect("it has a turn").2.insert(rest, entry);
         self.len += 1;
     }
 
     fn remove(&mut self, (key, rest): &Self::Path, id: u64, is_served: bool) {
-        let (_, queue) = self.queues.get_mut(key).expect("it was queued");
+        let (.., queue) = self.queues.get_mut(key).expect("it was queued");
         queue.remove(rest, id, is_served);
         self.len -= 1;
         if is_served || queue.len() == 0 {
-            let (turn, queue) = self.queues.remove(key).expect("it was queued");
+            let (start, turn, queue) = self.queues.remove(key).expect("it was queued");
             self.order.remove(&turn);
             if is_served {
-                self.virtual_time = turn.0;
+                self.virtual_time = self.virtual_time.max(turn.0);
+            } else if key.keeps_its_place() {
+                if self.kept.len() >= KEPT_PLACES {
+                    self.kept.pop_first();
+                }
+                self.kept.insert(key.clone(), start);
             }
             if let Some((_, weight)) = queue.head() {
                 self.give_turn(key, queue, weight);

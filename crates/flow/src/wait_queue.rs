@@ -11,7 +11,7 @@ use std::time::Duration;
 use meridian_model::api::{Code, Error};
 use meridian_model::{Instant, Key, durations};
 
-use crate::fair_queue::{FairQueue, Queue};
+use crate::fair_queue::{FairQueue, Queue, QueueKey};
 use crate::{Class, ROUND, Resource, smooth};
 
 /// How long a light call may wait if its queue [is new](WaitQueue::is_new), and if it has stood. As in
@@ -39,6 +39,19 @@ pub enum Connection {
     Client(Key),
     /// A call that has neither.
     Alone(u64),
+}
+
+impl QueueKey for Connection {
+    fn keeps_its_place(&self) -> bool {
+        !matches!(self, Self::Alone(_))
+    }
+}
+
+/// A tenant. A flood cannot bring a new one with each call, as it can a connection.
+impl QueueKey for Option<Key> {
+    fn keeps_its_place(&self) -> bool {
+        false
+    }
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]

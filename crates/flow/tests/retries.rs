@@ -8,9 +8,7 @@ use meridian_model::Instant;
 
 /// Ten times the rate is offered, each call on a connection of its own. From the third second, one
 /// session tries a call that is three times as heavy, again at each refusal.
-// Known issue: refused-call-loses-its-place.
 #[test]
-#[should_panic(expected = "it was refused at every try")]
 fn a_call_that_a_flood_of_lighter_ones_passes_is_served_at_a_retry() {
     let (mut scheduler, mut rates) = (Scheduler::new(Instant::ZERO, 1, 1 << 30), Rates::default());
     rates[(Shared::Link, Class::Write)] = 200_000;
