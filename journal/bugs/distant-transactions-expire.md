@@ -1,6 +1,6 @@
 # Distant transactions expire under heavy load
 
-**Since [the one flow control](../reported-capacity.md):** the conflict window is a resource whose capacity is known in advance, so `distant_transactions_commit_as_a_flood_begins` passes. A backlog's merge can still fill it. The rest of this page describes the code before it.
+**Since [the one flow control](../reported-capacity.md):** the conflict window is a resource whose capacity is known in advance, so `distant_transactions_commit_as_a_flood_begins` passes. A backlog's merge now [takes its part of that capacity](#a-backlog). The other sections describe the code before both.
 
 ## How it showed
 
@@ -23,14 +23,19 @@ to less while it goes on being told, and to more afterwards (`gateway/window_pac
 
 The other way was to re-check a transaction near the merger's leader, whose stores are a round trip fresher. It would slow nobody, but gateways do not talk to each other.
 
-## Not fixed yet
+## A backlog
 
-A flood that starts suddenly can still expire the transactions of its first few seconds, and so can the merge of a backlog, which passes no gateway. The client libraries try those again. No fix has been tried: the merger would have to pace its folds by weight, which slows a rejoin.
+A merge passes no gateway, so it could still fill the window. The merger's leader now paces it by weight too (`log/backlog.rs`), going by the furthest region that is *open:* one that is catching up has no transactions to lose.
+It leaves the window one and a half round trips, where callers alone leave two. They keep three fifths of their rate meanwhile, and the backlog has all that they do not use.
+With two round trips no transaction expired either, but the test's backlog was not merged within the 46 s that it allows.
+
+The price is that such a merge can be slower than it was written, and so take over four times the cut's length. At 120 ms the limit is over 700 MB a second, and does not bind.
+A window that kept only hashes of its older writes [would have no such limit](../window-weight.md), and is not built.
 
 ## Test
 
 `testing/sim/tests/flood.rs`, `distant_transactions_commit_however_fast_the_window_fills`; and in `crates/roles/tests/gateway/admission.rs`, `writes_are_slowed_while_the_window_fills_and_one_busy_gateway_then_gains_on_its_share`.
-Expected to fail, in `testing/sim/src/progress/bursts.rs`: `distant_transactions_commit_as_a_flood_begins` and `and_while_a_backlog_is_merged`.
+In `testing/sim/src/progress/bursts.rs`: `distant_transactions_commit_as_a_flood_begins` and `and_while_a_backlog_is_merged`.
 
 ## Cost
 

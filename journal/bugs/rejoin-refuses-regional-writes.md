@@ -1,6 +1,6 @@
 # A region that rejoins can refuse nearly all its `regional` writes
 
-**Since [the one flow control](../reported-capacity.md):** both causes below are gone, with the window and the credit. A rejoining region's writes are limited only if its backlog stops shrinking, or most open regions are short of cores. The run on ten cores has not been repeated, so the issue stays listed. `folds_from_the_start_of_a_cut_do_not_set_the_pace_after_it` is now in `crates/roles/src/hub/log_usage.rs`, and passes: all 75,000 writes of the first 3 s are admitted. The rest of this page describes the code before it.
+**Since [the one flow control](../reported-capacity.md):** both causes below are gone, with the window and the credit. A rejoining region's writes are limited only if its backlog stops shrinking, or most open regions are short of cores. [It still happens on ten cores](#again-with-the-one-flow-control). `folds_from_the_start_of_a_cut_do_not_set_the_pace_after_it` is now in `crates/roles/src/hub/log_usage.rs`, and passes: all 75,000 writes of the first 3 s are admitted. The other sections describe the code before it.
 
 ## How it showed
 
@@ -29,3 +29,12 @@ No fix has been tried. For the first, a window whose limit has been lifted could
 ## Test
 
 Expected to fail, for the first cause: `folds_from_the_start_of_a_cut_do_not_set_the_pace_after_it`, in `crates/roles/src/gateway/regional_window.rs`. No test has the second, since the simulator has no processors.
+
+## Again, with the one flow control
+
+The same load ran on ten cores with a cut of 120 s, [once backlogs were merged faster](../a-backlog-by-capacity.md#why-it-still-ran-at-its-floor). Another cluster was running, and was not kept off those cores.
+Its 10 million entries were merged in 63 s. For 40 s of that about 5,000 of 93,000 writes a second were acked, and it took three minutes more to get back to all of them.
+The generator ran up to 5 s late, and 118 cold transactions failed. There was no breach in 32.7 million answers.
+
+The cause is not traced. A guess: the rejoining region's own queues do not slow its backlog, since only open regions' do, so the merge takes the cores that its writers need.
+`a_region_that_rejoins_on_busy_cores_goes_on_taking_regional_writes` does not show it. There all regions share one core, so the others' queues stand in for its own. Give west a core of its own next.

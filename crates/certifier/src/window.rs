@@ -19,6 +19,10 @@ use meridian_protocol::records::{BatchRun, FoldLayout, Watermark};
 const WEIGHT_PER_STRIPE: u64 = 128 << 20;
 /// The window must last for so many round trips. A read is one old when its transaction is logged.
 const ROUND_TRIPS: u32 = 2;
+/// Ballast leaves the window this long, and twice the round trips that it must last for.
+const SHORTEST: Duration = Duration::from_secs(2);
+/// Screens keep two windows, so ballast has freed all that it can after three.
+const BALLAST_WINDOWS: u32 = 3;
 /// The longest round trip between regions that is supported.
 pub(crate) const MAX_ROUND_TRIP: Duration = Duration::from_secs(2);
 
@@ -147,6 +151,14 @@ impl ConflictWindow {
             return f64::INFINITY;
         }
         self.size.weight as f64 / (ROUND_TRIPS * round_trip.min(MAX_ROUND_TRIP)).as_secs_f64()
+    }
+
+    /// The [ballast](meridian_protocol::records::Fold::ballast) to fold in a second, once a
+    /// backlog has `waited` so long for room, while regions this far apart decide transactions.
+    pub fn ballast_rate(&self, waited: Duration, round_trip: Duration) -> f64 {
+        let length = SHORTEST + 2 * ROUND_TRIPS * round_trip;
+        let is_of_use = waited < BALLAST_WINDOWS * length && length < self.size.time;
+        if is_of_use { self.size.weight as f64 / length.as_secs_f64() } else { 0.0 }
     }
 
     /// How many folds end more than `size` before the last.

@@ -60,11 +60,19 @@ pub struct Capacity {
     recent: [Usage; MEASURED_ROUNDS],
     estimate: f64,
     step: f64,
+    standing_rounds: usize,
 }
 
 impl Capacity {
     pub fn new(profile: Profile) -> Self {
-        Self { profile, recent: Default::default(), estimate: profile.start, step: GROWTH - 1.0 }
+        let (recent, estimate, step) = (Default::default(), profile.start, GROWTH - 1.0);
+        Self { profile, recent, estimate, step, standing_rounds: STANDING_ROUNDS }
+    }
+
+    /// For a caller that reports only queues which it has seen stand.
+    #[must_use]
+    pub fn trusting_queues(self) -> Self {
+        Self { standing_rounds: 1, ..self }
     }
 
     pub(crate) fn inherit(&mut self, measured: &Self) {
@@ -135,7 +143,7 @@ impl Capacity {
 
     /// Its standing queue.
     pub fn queue(&self) -> Duration {
-        self.recent[..STANDING_ROUNDS].iter().map(|it| it.queue).min().expect("there are several")
+        self.recent[..self.standing_rounds].iter().map(|it| it.queue).min().expect("there is one")
     }
 
     /// On average, lately.

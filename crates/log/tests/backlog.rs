@@ -181,11 +181,19 @@ fn it_gathers_speed_while_there_is_no_queue_and_never_goes_slower_than_it_was_wr
 
 /// See journal/a-backlog-by-capacity.md.
 #[test]
-#[should_panic(expected = "noise held the backlog back")]
 fn queues_that_come_and_go_do_not_hold_a_backlog_at_its_least_speed() {
     let mut leader = MergerHarness::after_partition(60, BLOCKS);
     leader.noise = Duration::from_millis(80);
     assert!(leader.speed_after(5) > 8.0, "noise held the backlog back");
+}
+
+/// The others are busier than in the cut, when the leader learned what was usual.
+#[test]
+fn nor_does_a_short_queue_that_stands_even_at_that_speed() {
+    let mut leader = MergerHarness::after_partition(60, BLOCKS);
+    leader.set_reports(0..WEST.start, |report| report.queue = Duration::from_millis(20));
+    assert!(leader.speed_after(0) < 1.5);
+    assert!(leader.speed_after(4) > 4.0);
 }
 
 #[test]

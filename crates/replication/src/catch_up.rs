@@ -3,6 +3,7 @@
 //! A backlog takes the [capacity](Capacity) that live traffic leaves. Only a queue that stands lowers
 //! that, so a sender that is late, or a receiver that is noisy, keeps its rate. The region's new writes
 //! are queued behind the backlog, so it always moves somewhat faster than it was written.
+//! A short queue that stays even at that speed, as records do for a slow sync, is not held against it.
 //! See `journal/a-backlog-by-capacity.md`.
 
 use std::time::Duration;
@@ -21,9 +22,17 @@ const LEAST_BYTES_PER_S: f64 = 1e6;
 /// The write rate is averaged over about this many records.
 const RECORDS: f64 = 100.0;
 /// Stores are filled only this far, since one that is full has a queue.
-const MOST_BUSY: f64 = 0.95;
+const MOST_BUSY: f64 = 0.93;
+/// While a queue stands the estimate is what is done, and so hovers within this of the least speed.
+const NEAR_SLOWEST: f64 = 1.15;
 /// Credit is saved for no longer, or spending it would itself cause a queue.
 const BURST: Duration = Duration::from_millis(25);
+/// In the first of so many rounds in a row at the least speed, a queue that going faster had caused
+/// drains. The longest in the rest is unavoidable.
+const DRAINING_ROUNDS: u32 = 5;
+const SLOWEST_ROUNDS: u32 = 15;
+/// A longer queue would not drain in that time, so the count starts again.
+const STALLED: Duration = Duration::from_millis(200);
 
 #[derive(Debug)]
 pub struct CatchUpCredit {
@@ -37,11 +46,16 @@ pub struct CatchUpCredit {
     time: Option<LogTime>,
     /// The bytes in the last few records, and how long they took to write.
     written: (f64, Duration),
+    /// How many rounds in a row it has gone at its least speed, and their longest queue.
+    slowest: (u32, Duration),
+    unavoidable: Duration,
 }
 
 impl CatchUpCredit {
     /// The queue that a backlog may cause.
     pub const TARGET: Duration = Duration::from_millis(8);
+    /// A queue beyond this counts against a backlog, whatever its cause.
+    pub const MAX_EXCUSED: Duration = Duration::from_millis(50);
 
     pub fn new(now: Instant) -> Self {
         let capacity = Capacity::new(Profile {
@@ -56,8 +70,37 @@ impl CatchUpCredit {
         });
         let (per_s, paid_at, mut spent) = (LEAST_BYTES_PER_S, now, Meter::default());
         spent.take(now, Duration::ZERO);
-        let (time, written) = Default::default();
-        Self { capacity, per_s, paid_at, spent, next_round: now, time, written }
+        let (time, written, slowest, unavoidable) = Default::default();
+        Self {
+            capacity,
+            per_s,
+            paid_at,
+            spent,
+            next_round: now,
+            time,
+            written,
+            slowest,
+            unavoidable,
+        }
+    }
+
+    /// See [`Capacity::trusting_queues`].
+    #[must_use]
+    pub fn trusting_queues(self) -> Self {
+        Self { capacity: self.capacity.trusting_queues(), ..self }
+    }
+
+    /// Call it with each queue that is reported. Returns how much of that going slower would not remove.
+    pub fn unavoidable_part(&mut self, queue: Duration) -> Duration {
+        let (rounds, longest) = &mut self.slowest;
+        if queue > STALLED {
+            self.slowest = Default::default();
+        } else if *rounds >= SLOWEST_ROUNDS {
+            self.unavoidable = std::mem::take(&mut self.slowest).1;
+        } else if *rounds >= DRAINING_ROUNDS {
+            *longest = queue.clamp(*longest, Self::MAX_EXCUSED);
+        }
+        self.unavoidable.min(queue)
     }
 
     /// Call it with each report from the receivers. `busy` is the share of their time that applying
@@ -71,7 +114,12 @@ impl CatchUpCredit {
         self.capacity.renew(Usage::new(done.into(), busy / MOST_BUSY, queue), LEAST_BYTES_PER_S);
         let written_per_s = self.written.0 / self.written.1.max(ROUND).as_secs_f64();
         let speed = if is_awaited { SLOWEST_AWAITED } else { SLOWEST };
-        self.per_s = self.capacity.usable().max(speed * written_per_s);
+        let (usable, least) = (self.capacity.usable(), speed * written_per_s);
+        self.per_s = usable.max(least);
+        let is_slowest = done > 0 && usable <= least.max(LEAST_BYTES_PER_S) * NEAR_SLOWEST;
+        let (rounds, longest) = self.slowest;
+        self.slowest =
+            if is_slowest { (rounds.saturating_add(1), longest) } else { Default::default() };
     }
 
     pub(crate) fn available(&self, now: Instant) -> usize {

@@ -78,6 +78,12 @@ fn it_slows_for_the_disks_that_it_shares() {
     assert_merged(Bottleneck::SlowDisks, SLOWED_S);
 }
 
+/// A sender takes the records that wait for a sync for a queue, though going slower would not help.
+#[test]
+fn it_does_not_slow_for_disks_whose_syncs_are_slow_at_any_load() {
+    assert_merged(Bottleneck::SlowSyncs, 2 * UNHINDERED_S);
+}
+
 /// Promise 20. The west needs nothing from that copy. A straggler is waited for for 10 s.
 #[test]
 fn it_does_not_wait_for_one_slow_copy_of_a_store() {

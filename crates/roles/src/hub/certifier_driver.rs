@@ -176,8 +176,8 @@ impl CertifierDriver {
         (self.last_staged() + self.copies.len() as u64).into()
     }
 
-    pub(super) fn allowed_rate(&self, round_trip: Duration) -> f64 {
-        self.window.allowed_rate(round_trip)
+    pub(super) fn window(&self) -> &ConflictWindow {
+        &self.window
     }
 
     pub(super) fn fresh_from(&self) -> Position {

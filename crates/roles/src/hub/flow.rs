@@ -8,7 +8,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-use meridian_flow::{Allocator, Grant, ROUND, Rates, ResourceStatus, Shared, Usage};
+use meridian_flow::{Allocator, Class, Grant, ROUND, Rates, ResourceStatus, Shared, Usage};
 use meridian_model::{Cluster, Instant, Peer, Region, StoreKind};
 use meridian_protocol::{CoresUsage, Demand, FlowMessage, RegionFlow};
 
@@ -165,6 +165,14 @@ impl FlowControl {
         full.iter().any(|copy| {
             cluster.is_serving(**copy) && !cluster.siblings(**copy).iter().any(has_room)
         })
+    }
+
+    /// What the open regions' callers would add to the conflict window in a second.
+    pub(super) fn wanted_weight(&self) -> f64 {
+        let open = self.hubs.iter().filter(|(_, (_, it))| it.is_open);
+        let by_region = BTreeMap::from_iter(open.map(|(hub, (_, it))| (hub.region(), &it.demand)));
+        let all = Rates::sum(by_region.into_values());
+        Class::ALL.iter().map(|class| f64::from(all[(Shared::ConflictWindow, *class)])).sum()
     }
 
     pub(super) fn stores_busy(&self) -> f64 {

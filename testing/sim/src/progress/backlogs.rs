@@ -1,5 +1,7 @@
 //! Logs that cannot be merged, or trimmed, for a while.
 
+use std::cell::Cell;
+use std::rc::Rc;
 use std::time::Duration;
 
 use meridian_model::Index;
@@ -55,15 +57,15 @@ fn assert_fits(sim: &Sim, world: &World, peer: Peer) {
     assert!(world.log_bytes(peer) <= disk, "{peer} has outgrown its disk");
 }
 
+fn is_open(sim: &Sim, region: Region) -> bool {
+    let world = sim.world();
+    matches!(world.status(hub(region, 0)), Some(Status::Hub(it)) if it.health == RegionHealth::Open)
+}
+
 /// Every region opens within `span`, and no stripe replica outgrows its disk meanwhile.
 async fn merge_within(sim: &Sim, span: Duration) {
-    let is_open = |region| {
-        let world = sim.world();
-        let status = world.status(hub(region, 0));
-        matches!(status, Some(Status::Hub(hub)) if hub.health == RegionHealth::Open)
-    };
     let (began, replicas) = (sim.now(), peers(sim, is_replica));
-    while !sim.plan.cluster.regions().all(is_open) {
+    while !sim.plan.cluster.regions().all(|region| is_open(sim, region)) {
         assert!(sim.now() - began < span, "a region is still closed");
         replicas.iter().for_each(|peer| assert_fits(sim, &sim.world(), *peer));
         sim.sleep(Duration::from_millis(500)).await;
@@ -100,10 +102,8 @@ fn three_backlogs_fit_on_the_disks_that_merge_them() {
     });
 }
 
-/// They pass through the disks in parts, and each part waits two windows to be trimmed.
-// Known issue: backlogs-merge-slowly.
+/// They pass through the disks in parts, and each part must leave two windows to be trimmed.
 #[test]
-#[should_panic(expected = "a region is still closed")]
 fn three_backlogs_are_merged_within_four_times_the_cuts_length() {
     tell(1, small_disks(), async |sim| {
         let began = sim.now();
@@ -373,6 +373,46 @@ fn a_rejoin_ends_under_regional_writes_that_outrun_the_link() {
         go_on(sim, &[WEST]).await;
         load.stop();
         sim.world().network.limit_bandwidth(&links, None);
+    });
+}
+
+/// Promise 5. Every role shares one core. West's writes take 87% of it when they reach all regions,
+/// and the merge takes the rest.
+#[test]
+fn a_region_that_rejoins_on_busy_cores_goes_on_taking_regional_writes() {
+    const CUT_S: usize = 8;
+    tell(1, SimPlan::demo(), async |sim| {
+        sim.world().share_one_core(Duration::from_micros(8), Duration::from_nanos(80));
+        let (links, load) = (links_abroad(sim, WEST), SteadyLoad::new(sim));
+        let write_for_a_second = async || {
+            let (acked, mut calls) = (Rc::new(Cell::new(0)), Vec::new());
+            for gateway in sim.plan.cluster.gateways(WEST).into_iter().cycle().take(100) {
+                let filler = Vec::from_iter((0..4_000).map(|_| sim.world().rng.any() as u8));
+                let (caller, acked, serial) = (sim.clone(), acked.clone(), load.next());
+                let write =
+                    serial_write(shipment(serial % 64), serial, Some(&filler), Ack::Regional);
+                calls.push(sim.spawn(async move {
+                    let is_acked = caller.ask(gateway, write, TIMEOUT).await.is_some();
+                    acked.set(acked.get() + u32::from(is_acked));
+                }));
+                sim.sleep(Duration::from_millis(10)).await;
+            }
+            (acked, calls)
+        };
+        sim.world().network.cut(&links);
+        let mut seconds = Vec::new();
+        while seconds.len() < CUT_S {
+            seconds.push(write_for_a_second().await);
+        }
+        sim.world().network.heal(&links);
+        while !is_open(sim, WEST) {
+            assert!(seconds.len() < 5 * CUT_S, "west is still closed");
+            seconds.push(write_for_a_second().await);
+        }
+        for (second, (acked, calls)) in seconds.into_iter().enumerate() {
+            sim.join(&calls).await;
+            assert!(acked.get() >= 90, "{}% were acked in second {second}", acked.get());
+        }
     });
 }
 

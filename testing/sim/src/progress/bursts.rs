@@ -292,9 +292,7 @@ fn distant_transactions_commit_as_a_flood_begins() {
     });
 }
 
-// Known issue: distant-transactions-expire.
 #[test]
-#[should_panic(expected = "it ended as Some(Expired")]
 fn and_while_a_backlog_is_merged() {
     tell(1, far_west(), async |sim| {
         let (links, load) = (links_abroad(sim, CENTRAL), SteadyLoad::new(sim));

@@ -111,7 +111,6 @@ impl World {
         self.process(peer).slowed -= 1;
     }
 
-    #[cfg(test)]
     pub(crate) fn slow_every_sync(&mut self, peer: Peer, least: std::time::Duration) {
         self.process(peer).least_sync = least;
     }
