@@ -23,12 +23,16 @@ pub(crate) struct Line {
     /// In this round.
     pub used: f64,
     used_per_s: f64,
+    /// What calls have given back in this round.
+    pub released: f64,
+    pub released_per_s: f64,
 }
 
 impl Line {
     /// Returns its demand, if its waiting calls lack `backlog`.
     fn end_round(&mut self, seconds: f64, backlog: f64) -> f64 {
         smooth(&mut self.used_per_s, std::mem::take(&mut self.used) / seconds);
+        smooth(&mut self.released_per_s, std::mem::take(&mut self.released) / seconds);
         self.queue.end_round(seconds);
         HEADROOM * self.used_per_s + (self.bucket.debt() + backlog) / (2 * ROUND).as_secs_f64()
     }

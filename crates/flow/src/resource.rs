@@ -129,6 +129,7 @@ pub enum Resource {
     Reads(StoreKind, Shard),
     /// The bytes that a gateway has sent to the log, and has had no answer for. It bounds what an
     /// error in any capacity can let in. Each [size](meridian_model::cost::change_class) has its own.
+    /// Plain writes have less of it [on saturated cores](crate::Scheduler::set_thread_busy).
     InFlight(Option<u8>),
     /// A gateway's memory for calls. No call waits for it, since that takes memory too.
     Memory,

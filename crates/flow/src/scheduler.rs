@@ -14,6 +14,10 @@ use crate::{Caller, Class, Grant, ROUND, Rates, Refusal, Resource, Shared, Usage
 
 /// A class may have this fraction of the gateway's memory for calls in flight: a megabyte a core.
 const PARTS_IN_FLIGHT: usize = 64;
+/// A thread is saturated if it runs, or waits for a core, for this part of the time.
+const SATURATED: f64 = 0.9;
+/// The bytes of plain writes that a saturated gateway may have in flight, though none has ended lately.
+const LEAST_IN_FLIGHT: f64 = 16_384.0;
 /// A tenant may queue one call in each line for this much of that memory.
 const BYTES_PER_QUEUED_CALL: usize = 8 << 10;
 /// The light queries that a class may have at a key-value shard, which bounds the memory of their
@@ -74,6 +78,8 @@ pub struct Scheduler {
     /// See [`Grant::prepaid_percent`].
     prepaid: f64,
     memory: usize,
+    /// See [`Self::set_thread_busy`]. `None` while the thread has time to spare.
+    flight_time: Option<Duration>,
     /// In the gateway's region.
     gateways: usize,
     round_began: Instant,
@@ -84,12 +90,32 @@ impl Scheduler {
     /// For one of a region's `gateways`, with so much `memory` for its calls. No rate is limited
     /// until the first grant.
     pub fn new(now: Instant, gateways: usize, memory: usize) -> Self {
-        let (lines, waiting, backed_up, prepaid, refused) = Default::default();
-        Self { lines, waiting, backed_up, prepaid, memory, gateways, round_began: now, refused }
+        let (lines, waiting, backed_up, prepaid, flight_time, refused) = Default::default();
+        Self {
+            lines,
+            waiting,
+            backed_up,
+            prepaid,
+            memory,
+            flight_time,
+            gateways,
+            round_began: now,
+            refused,
+        }
     }
 
     pub fn set_memory(&mut self, bytes: usize) {
         self.memory = bytes;
+    }
+
+    /// The gateway's thread has lately been `busy` for this fraction of the time, and the log is a
+    /// `round_trip` away.
+    ///
+    /// On saturated cores, grants are delayed by the very queue that they should cut. So plain writes
+    /// may then have only as many bytes in flight as have lately ended in a round trip and a round.
+    /// By Little's law they take about that long, however slow the cores are.
+    pub fn set_thread_busy(&mut self, busy: f64, round_trip: Duration) {
+        self.flight_time = (busy >= SATURATED).then(|| round_trip + ROUND);
     }
 
     /// Takes all that a call still needs, unless it must [wait](Self::enqueue) for some of it.
@@ -179,8 +205,9 @@ impl Scheduler {
     pub fn release(&mut self, claim: &mut Claim, is_done: impl Fn(Resource) -> bool) {
         for Need { line: id, amount } in &mut claim.needs[..claim.taken] {
             if *amount > 0.0 && self.most_held(id.1).is_some() && is_done(id.1) {
-                let line = self.lines.get_mut(*id);
-                line.held -= f64::from(std::mem::take(amount));
+                let (line, amount) = (self.lines.get_mut(*id), f64::from(std::mem::take(amount)));
+                line.held -= amount;
+                line.released += amount;
                 assert!(line.held >= 0.0, "no more of {id:?} is given back than was taken");
             }
         }
@@ -241,10 +268,19 @@ impl Scheduler {
     }
 
     fn opens_at(&self, line: &Line, need: Need) -> Instant {
-        if self.most_held(need.line.1).is_some_and(|most| line.held >= most as f64) {
+        if self.most_held(need.line.1).is_some_and(|most| line.held >= most as f64)
+            || self.has_filled_flight_time(line, need)
+        {
             return Instant::NEVER;
         }
         line.bucket.opens_at(need.amount.into(), self.prepaid(line, need))
+    }
+
+    fn has_filled_flight_time(&self, line: &Line, need: Need) -> bool {
+        need.line == (Class::Write, Resource::InFlight(None))
+            && self.flight_time.is_some_and(|time| {
+                line.held >= LEAST_IN_FLIGHT + line.released_per_s * time.as_secs_f64()
+            })
     }
 
     /// A call of up to a second's worth may be all debt.

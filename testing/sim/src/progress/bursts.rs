@@ -249,9 +249,7 @@ fn a_flood_of_writes_keeps_no_bystander_waiting_on_a_fast_core() {
     write_beside_a_flood_on_one_core(Duration::from_nanos(5));
 }
 
-// Known issue: floods-delay-a-bystander.
 #[test]
-#[should_panic(expected = "the bystander waited")]
 fn nor_on_a_slow_one() {
     write_beside_a_flood_on_one_core(Duration::from_nanos(50));
 }
