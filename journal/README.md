@@ -20,7 +20,7 @@ Triples are east / central / west, in ms. The least that physics allows a commit
    far region's share of the busiest entities rose from 3% to 31%.
 6. **[One rule moves every leader](leadership.md),** by whether it can get work done. With the five rules before it, 118 of 400 random patterns of broken links stalled.
 7. **[Resources report capacity, and one allocator shares it](reported-capacity.md).** A call is admitted once, and a refusal names the resource. It replaced twelve controllers, but is no shorter than they were,
-   and at three times capacity it serves 52 to 83% of it.
+   and it [misses its aim](three-times-capacity.md) at three times capacity.
 8. **[Stores have no log of their own](store-trait.md).** Each saves its data and its position atomically, and replays the feed. On [our own LSM tree](own-tables.md) a write takes about 3 µs, where
    a library's took 10.
 9. **[Watch the transport](congestion-control.md).** BBR stalled every long link once in ten seconds, and [a cold receive window](receive-window.md) held a sudden load for over a second. One
@@ -65,6 +65,7 @@ Triples are east / central / west, in ms. The least that physics allows a commit
 - [election-rules](election-rules.md): a sweep without each special rule.
 - [every-call-timed](every-call-timed.md): each call through each interface, and the worst gaps.
 - [rolling-upgrades](rolling-upgrades.md): the cluster names the formats that are written.
+- [one-record](one-record.md): the client libraries' calls are judged by the audit's checks.
 
 ## Hot entities, queries and clients
 - [chains](chains.md): many commits in each turn, checked by value.

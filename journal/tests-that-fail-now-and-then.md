@@ -67,3 +67,14 @@ Admin connections now close without lingering, and a new machine's two ports com
 | `a_dead_worker…` | 21,000 | 7,075 | 1,239 |
 | `a_machine_joins…` | 4,000 | 2,924 | 115 |
 | `large_verdicts…` | 2,500 | 1,385 | 103 |
+
+## Thirty-two clusters on one disk
+
+cli's `processes` ran one test for each core, and nearly every test starts nine nodes. On 32 cores, about 250 threads were then waiting for a core and 700 for the disk.
+So a slower machine could use up the tests' minute, which is another likely cause of the failure above. They now run one for each three cores, with the same limits.
+
+| tests at once | the machine | failed, of 90 | seconds |
+|---|---|---|---|
+| 32 | beside builds and a sweep | 15, mostly at their timeouts | 233 |
+| 32 | a third of its cores in other use | 0 | 125 |
+| 11 | beside builds | 0 | 133 |
