@@ -2,6 +2,7 @@
 //!
 //! They send every call once. Any error, any wrong answer and any long wait is a breach.
 
+use std::collections::BTreeMap;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
 use std::sync::{Arc, Mutex};
 use std::thread::JoinHandle;
@@ -31,8 +32,8 @@ const PAUSE: Duration = Duration::from_millis(20);
 #[derive(Default)]
 pub(crate) struct BystanderRecord {
     head: AtomicU64,
-    /// Of the latest answer to any bystander. All use one gateway.
-    stamp: Mutex<Option<Stamp>>,
+    /// Of the latest answer from each gateway. A plain write's stamp must be from its own region.
+    stamps: Mutex<BTreeMap<String, Stamp>>,
     /// For each client, when the last round that it finished began.
     rounds: Mutex<Vec<Option<Instant>>>,
     max_latency: Mutex<Duration>,
@@ -47,8 +48,8 @@ pub(crate) struct BystanderError {
 }
 
 impl BystanderRecord {
-    pub(crate) fn stamp(&self) -> Option<Stamp> {
-        *self.stamp.lock().expect("nothing panics while it is held")
+    pub(crate) fn stamp(&self, of: &GatewayEndpoint) -> Option<Stamp> {
+        self.stamps.lock().expect("nothing panics while it is held").get(&of.name).copied()
     }
 
     pub(crate) fn head(&self) -> Position {
@@ -220,8 +221,10 @@ impl<'a> Bystander<'a> {
     async fn arrive(&mut self, round: i64) -> Result<()> {
         let (round, entity) = (round as usize, self.entity.clone());
         let id = RequestId { client: format!("{}r{round}", self.name).into(), sequence: 1 };
-        let idempotency_key = (round % 3 != 0)
-            .then_some(IdempotencyKey { stamp: self.record.stamp(), ..IdempotencyKey::new(id, 0) });
+        let idempotency_key = (round % 3 != 0).then_some(IdempotencyKey {
+            stamp: self.record.stamp(&self.to),
+            ..IdempotencyKey::new(id, 0)
+        });
         let call = if (round / Wire::ALL.len()).is_multiple_of(2) {
             let changes = changes(&[("a".into(), None)]);
             Call::Write { idempotency_key, entity, changes, ack: Ack::Global }
@@ -263,7 +266,7 @@ impl<'a> Bystander<'a> {
         self.sequence += 1;
         let id = RequestId { client: (&*self.name).into(), sequence: self.sequence };
         Some(IdempotencyKey {
-            stamp: self.record.stamp(),
+            stamp: self.record.stamp(&self.to),
             ..IdempotencyKey::new(id, self.sequence)
         })
     }
@@ -285,7 +288,8 @@ impl<'a> Bystander<'a> {
         let answer = self.record.timed(what, exchange).await?;
         let response = answer.map_err(|error| anyhow!("its {what} was answered \"{error}\""))?;
         self.record.head.fetch_max(response.bookmark.position.0, Relaxed);
-        *self.record.stamp.lock().expect("nothing panics while it is held") = response.stamp;
+        let stamp = response.stamp.map(|stamp| (self.to.name.clone(), stamp));
+        self.record.stamps.lock().expect("nothing panics while it is held").extend(stamp);
         self.bookmark = Some(response.bookmark);
         Ok(response.reply)
     }

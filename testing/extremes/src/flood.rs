@@ -73,8 +73,8 @@ struct RequestFlood {
     /// How long it goes on. That is also its calls' timeout, so that none long outlasts it.
     lasts: Duration,
     most_disk_bytes: u64,
-    /// Made once, if the plan's requests are alike.
-    alike: Option<WireRequests>,
+    /// Made once for each of the plan's gateways, if its requests are alike.
+    alike: Vec<WireRequests>,
     made: AtomicUsize,
 }
 
@@ -108,7 +108,8 @@ impl RequestSender {
     pub(crate) async fn send_one(&self, plan: &Plan) -> Result<OutcomeCounts> {
         let is_prompt = plan.behaviour == Behaviour::Prompt;
         let timeout = if is_prompt { limits::DEFAULT_TIMEOUT } else { LONE_DELAY };
-        let (encoded, mut counts) = (self.encode(plan, 0..1, timeout)?, OutcomeCounts::default());
+        let (encoded, mut counts) =
+            (self.encode(plan, 0, 0..1, timeout)?, OutcomeCounts::default());
         let pace = pace(plan, Instant::now() + timeout);
         let outcomes = send(&encoded, self.gateway(plan, 0), pace, timeout).await?;
         let has_token = self.gateway(plan, 0).credentials.is_some();
@@ -130,13 +131,15 @@ impl RequestSender {
         let (mut callers, lasts) = (JoinSet::new(), durations::seconds(seconds));
         let most_disk_bytes = self.monitor.disk_bytes() + (DISK_BYTES_PER_S * seconds) as u64;
         for plan in plans {
-            let alike = plan.is_alike.then(|| self.encode(plan, 0..depth(plan), lasts));
+            let alike = (0..plan.gateways)
+                .filter(|_| plan.is_alike)
+                .map(|nth| self.encode(plan, nth, 0..depth(plan), lasts));
             let flood = Arc::new(RequestFlood {
                 sender: self.clone(),
                 plan: Arc::clone(plan),
                 lasts,
                 most_disk_bytes,
-                alike: alike.transpose()?,
+                alike: alike.collect::<Result<_>>()?,
                 made: AtomicUsize::new(1),
             });
             for nth in 0..connections(plan) {
@@ -163,6 +166,7 @@ impl RequestSender {
     fn encode(
         &self,
         plan: &Plan,
+        connection: usize,
         numbers: Range<usize>,
         timeout: Duration,
     ) -> Result<WireRequests> {
@@ -170,7 +174,7 @@ impl RequestSender {
             return Ok(plan.protocol.get(page, numbers.len()));
         }
         let (head, grown, cluster) = (self.bystanders.head(), self.grown, self.cluster);
-        let stamp = self.bystanders.stamp();
+        let stamp = self.bystanders.stamp(self.gateway(plan, connection));
         let context = |nth| RequestContext {
             nth: if plan.is_alike { 0 } else { nth },
             head,
@@ -186,7 +190,7 @@ impl RequestSender {
 impl RequestFlood {
     /// The work of its `nth` connection.
     async fn call(&self, nth: usize, start: &Barrier) -> Result<Vec<RequestOutcome>> {
-        let first = self.next_requests();
+        let first = self.next_requests(nth);
         start.wait().await;
         let (mut requests, mut all, end) = (first?, Vec::new(), Instant::now() + self.lasts);
         let (to, pace) = (self.sender.gateway(&self.plan, nth), pace(&self.plan, end));
@@ -199,16 +203,16 @@ impl RequestFlood {
             } else if is_refused {
                 sleep(PAUSE_IF_REFUSED).await;
             } else {
-                requests = self.next_requests()?;
+                requests = self.next_requests(nth)?;
             }
         }
     }
 
-    fn next_requests(&self) -> Result<WireRequests> {
+    fn next_requests(&self, connection: usize) -> Result<WireRequests> {
         let depth = depth(&self.plan);
         let first = self.made.fetch_add(depth, Relaxed);
-        let make = || self.sender.encode(&self.plan, first..first + depth, self.lasts);
-        self.alike.clone().map_or_else(make, Ok)
+        let make = || self.sender.encode(&self.plan, connection, first..first + depth, self.lasts);
+        self.alike.get(connection % self.plan.gateways).cloned().map_or_else(make, Ok)
     }
 }
 
