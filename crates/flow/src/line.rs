@@ -23,7 +23,8 @@ pub(crate) struct Line {
     /// In this round.
     pub used: f64,
     used_per_s: f64,
-    /// What calls have given back in this round.
+    /// What calls have given back in this round, once for each
+    /// [flight time](crate::Scheduler::set_thread_busy) that they were allowed.
     pub released: f64,
     pub released_per_s: f64,
 }

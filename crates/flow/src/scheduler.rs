@@ -65,6 +65,10 @@ impl Claim {
         self.next().line.1
     }
 
+    fn is_regional_write(&self) -> bool {
+        self.class == Class::Write && self.amount(Resource::Shared(Shared::Link)) > 0.0
+    }
+
     fn next(&self) -> Need {
         self.needs[self.taken]
     }
@@ -113,7 +117,8 @@ impl Scheduler {
     ///
     /// On saturated cores, grants are delayed by the very queue that they should cut. So plain writes
     /// may then have only as many bytes in flight as have lately ended in a round trip and a round.
-    /// By Little's law they take about that long, however slow the cores are.
+    /// By Little's law they take about that long, however slow the cores are. Those with global acks
+    /// may need as long on idle cores, and are allowed twice that.
     pub fn set_thread_busy(&mut self, busy: f64, round_trip: Duration) {
         self.flight_time = (busy >= SATURATED).then(|| round_trip + ROUND);
     }
@@ -203,11 +208,12 @@ impl Scheduler {
 
     /// Gives back what a call holds of the resources that it `is_done` with.
     pub fn release(&mut self, claim: &mut Claim, is_done: impl Fn(Resource) -> bool) {
+        let flight_times = if claim.is_regional_write() { 1.0 } else { 2.0 };
         for Need { line: id, amount } in &mut claim.needs[..claim.taken] {
             if *amount > 0.0 && self.most_held(id.1).is_some() && is_done(id.1) {
                 let (line, amount) = (self.lines.get_mut(*id), f64::from(std::mem::take(amount)));
                 line.held -= amount;
-                line.released += amount;
+                line.released += flight_times * amount;
                 assert!(line.held >= 0.0, "no more of {id:?} is given back than was taken");
             }
         }
