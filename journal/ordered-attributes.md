@@ -87,3 +87,45 @@ The same benchmark as above, at 869e454b, in one run on 32 quiet cores. Times ar
 So the median fell by a third, but the aim of 25 ms at p99 is still missed. The first call took 49 ms, and the tail has not been traced. The next step would be to keep each common term's bitmap between searches, as the changed entities are.
 
 The nodes took 8.11 cores with `eta` ordered, and 8.27 without, in one run each: no difference that this can show.
+
+## Fewer cache misses, and no cache
+
+**The floor.** Among 10 million entities the ten most overdue must pass over three bitmaps, the blocks' spans and least keys, and some 50,000 recent postings. That is 8.5 MB, or about 0.9 ms at an assumed 10 GB/s.
+A call also waits for the index to reach its position, and for its hops: an unsorted search takes 6 or 7 ms. The search itself took about 10 ms of processor time, nearly all in scattered reads.
+
+One index by itself, with 30 to 60 s of the benchmark's writes unflushed, and the CPU's caches emptied before each call. These are ms of processor time, estimated from one profile of each step on a busy machine.
+
+| change | before | after |
+|---|---|---|
+| Testing postings and values with no branch, so that their misses overlap. This was the first guess. The tests still took 4.2 ms, so it was dropped. | | |
+| Whether a change has a successor is also a bit, so a posting's change is not read. Each word names its newest successor; only a snapshot older than that reads changes. A sorted run has its entities beside it. | 4.2 | 0.5 |
+| A run has every eighth prefix as a fence, so a search of it reads no value. | 0.8 | 0.1 |
+| A recent value that can only tie is judged by its block's least key, unread. | 0.4 | under 0.1 |
+| Least keys are read with no lock, and the cutoff's prefix is made once. | 1.2 | 0.5 |
+
+Bitmaps are also joined in place, and spans are shared and not copied. Those two were not timed apart. Caching terms' bitmaps was not built: making one now takes about 1 ms.
+
+The same index, at p50 / p99 of 300 calls, in alternating runs. All 1,500 answers were the same in every run.
+
+| processor time, ms | 40aabf2c | after |
+|---|---|---|
+| ten most overdue | 5.8 / 12.8, 10.1 / 14.6, 9.4 / 12.7 | 3.0 / 5.0, 3.9 / 6.7, 3.1 / 5.5 |
+| ten last due | 5.0 / 11.3, 9.3 / 13.8, 9.1 / 11.7 | 2.9 / 4.5, 4.2 / 6.5, 3.5 / 5.0 |
+| count of a status | 2.4 / 6.6, 5.6 / 9.5, 6.0 / 7.7 | 1.0 / 1.5, 1.5 / 3.2, 1.2 / 1.9 |
+| ten least overdue | 8.0 / 18.4, 13.6 / 18.8, 12.3 / 16.5 | 5.8 / 7.6, 7.7 / 11.0, 6.6 / 9.3 |
+| count of a range | 12.0 / 24.5, 19.5 / 28.0, 17.6 / 23.0 | 10.6 / 12.3, 13.0 / 18.6, 11.0 / 15.7 |
+| applying a write, µs | 1.44, 1.48, 1.48 | 1.22, 1.54, 1.54 |
+
+The benchmark then ran with one region, the same data and the same rate of writes, on six cores that builds and simulations shared. These are all the runs, in order, as p50 / p99 in ms.
+
+| | cores that other work took | ten most overdue | any ten |
+|---|---|---|---|
+| after; checked, with no breach | not counted | 16 / 137 | 8 / 58 |
+| before | 0 | 21 / 32 | 7 / 11 |
+| after | 1.2 | 10 / 245 | 6 / 178 |
+| before | 3.4 | 168 / 978 | 68 / 291 |
+| after | 2.6 | 46 / 144 | 31 / 120 |
+| before | 1.8 | 41 / 86 | 12 / 39 |
+| after | 1.6 | 14 / 37 | 7 / 19 |
+
+Their tails follow the unsorted search's, which has not changed, so they say little of the aim.
