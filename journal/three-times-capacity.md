@@ -72,6 +72,52 @@ The first round had a draft. It lacked the early refusal of reads and the rule f
 - **Changes with timeouts of 300 ms collapsed,** before and after. The queues that the cluster aims at use up such a timeout, so it admits calls that all end as `unknown`.
   The benchmark's resends of those then keep the queue standing. Shorter targets swung, and would cost everybody else batches. Hence the rule for short timeouts.
 
+## As built, against b06c94e2
+
+The commits alternated three times on 32 AMD EPYC cores. The five kinds ran side by side, each on five to seven cores of its own:
+
+```sh
+tools/triple.py --cores 2 --only KIND --timeout-ms 5000 -- meridian bench --data-scale 0.002 --secure --dir /dev/shm
+```
+
+Gets and plain writes had `--cores 1`. Each commit used its own client, and b06c94e2 was built with the benchmark of f2315198, which adds timeouts for updates and reads. No burst had a breach or a crash.
+**The host disturbed 40aabf2c's third run,** which waited 75 s for cores. The others waited 2 to 4.
+
+Each cell lists the three runs. The capacity, and what was served over the whole burst, are in thousands a second; the mix is weighed in plain writes.
+Brackets mean that the ramp found no capacity, so that of the run with 5 s was used. † means that over 1% of a region's calls failed in a second *before* the burst. The tool then has no limit for waits and goes by failures alone, so the true time may be longer.
+
+| timeouts of 5 s | commit | capacity | served | worst 3 s, % | normal after, s | `unknown`, thousands |
+|---|---|---|---|---|---|---|
+| `transactions` | b06c94e2 | 6.1; 9.0; 7.9 | 8.0; 7.0; 5.7 | 122; 69; 68 | 4; 7; 5 | 2; 3; 2 |
+| | 40aabf2c | 7.8; 8.5; 9.2 | 7.1; 6.9; 4.8 | 78; 63; 45 | >9; >9; >9 | 4; 5; 6 |
+| `conditions` | b06c94e2 | 7.1; 9.4; 8.8 | 8.9; 8.0; 6.6 | 114; 77; 67 | 3; 6; >9 | 4; 12; 28 |
+| | 40aabf2c | 7.9; 9.3; 6.6 | 8.8; 7.6; 6.3 | 88; 75; 63 | 4; >9; 7 | 5; 9; 10 |
+| `gets` | b06c94e2 | 19.0; 26.8; 20.5 | 14.4; 14.2; 12.4 | 62; 40; 35 | 1; 1; 1† | 0; 0; 0 |
+| | 40aabf2c | 13.5; 22.2; 16.6 | 22.9; 19.3; 15.0 | 132; 67; 70 | 2; 4; 1† | 0; 0; 0 |
+| `writes` | b06c94e2 | 5.6; 11.1; 6.1 | 6.7; 7.1; 6.0 | 91; 58; 87 | 1; 8; 1 | 2; 15; 8 |
+| | 40aabf2c | 3.6; 11.1; 8.9 | 10.0; 9.1; 8.0 | 175; 53; 79 | 0; 8†; >9 | 1; 19; 14 |
+| `mix` | b06c94e2 | 9.7; 12.8; 10.1 | 15.9; 17.3; 13.9 | 155; 115; 109 | 1; 4; 6 | 1; 17; 10 |
+| | 40aabf2c | 11.1; 19.0; 9.0 | 19.0; 17.6; 12.2 | 152; 78; 102 | 5†; 2†; 1† | 5; 7; 3 |
+
+| timeouts of 300 ms | commit | capacity | served | worst 3 s, % | normal after, s | `unknown`, thousands |
+|---|---|---|---|---|---|---|
+| `transactions` | b06c94e2 | 6.6; 5.7; 5.7 | 0.1; 0.2; 0.3 | 0; 0; 0 | >9†; >9; >9 | 108; 130; 149 |
+| | 40aabf2c | 3.9; 3.6; 3.2 | 3.4; 4.2; 4.4 | 77; 91; 106 | 2†; 4†; 1† | 11; 9; 7 |
+| `conditions` | b06c94e2 | 7.0; 5.9; 3.5 | 0.1; 0.2; 2.3 | 0; 0; 41 | >9†; >9; 8 | 209; 179; 114 |
+| | 40aabf2c | 2.9; 3.9; 3.7 | 5.2; 5.1; 4.5 | 157; 110; 112 | 2; 4†; 3† | 9; 18; 18 |
+| `gets` | b06c94e2 | 25.8; 8.2; 13.9 | 4.6; 18.5; 17.7 | 14; 182; 116 | 0†; 1; 1 | 0; 0; 0 |
+| | 40aabf2c | 18.1; 13.3; 12.5 | 20.3; 21.8; 21.5 | 95; 138; 155 | 0†; 1; 0† | 0; 0; 0 |
+| `writes` | b06c94e2 | (5.6); (11.1); (6.1) | 0.0; 0.0; 0.1 | 0; 0; 0 | >9†; 0†; >9† | 100; 164; 112 |
+| | 40aabf2c | (3.6); (11.1); (8.9) | 1.4; 2.1; 1.4 | 27; 15; 14 | 0†; 0†; 0† | 23; 48; 33 |
+| `mix` | b06c94e2 | 6.9; 8.6; 9.5 | 2.5; 4.2; 4.9 | 23; 28; 36 | >9†; 6†; 0† | 67; 73; 76 |
+| | 40aabf2c | (11.1); (19.0); (9.0) | 7.3; 6.6; 6.4 | 41; 23; 58 | 0†; 0†; 0† | 43; 64; 42 |
+
+- **Transactions with short timeouts no longer collapse.** They commit 3,400 to 5,200 a second, where five of six runs had 300 or fewer. But calls begin to fail at a lower load: read-then-commit's capacity is two fifths less, which flatters its share.
+- **Plain writes with short timeouts still miss,** and so does the mix. Its ramp now finds no capacity either.
+- **More gets and plain writes are served** with timeouts of 5 s, in every pair. Gets still have their worst second first.
+- **Read-then-commit recovers more slowly.** No run was normal within the 9 s that follow the burst, where b06c94e2 took 4 to 7. The cause was not traced.
+- **The ramp is a poor measure.** One commit's capacities differ by up to three times, and a low one gives both a lighter burst and a higher share. What was served is steadier. So the draft's single runs above say little about each change by itself.
+
 ## Cost
 
 - A call outside any session waits 0.8 s in a sustained overload, where it waited 0.25.
