@@ -123,6 +123,11 @@ There were four ways to miss it. Each has [a test](../crates/replication/tests/r
 
 A refusal reaches the group as the hint that a move already gave it. The model is unchanged, since it lets a leader suspend anybody at any time.
 
+| on processes | before | after |
+|---|---|---|
+| A stripe's machine is paused for 2 s and then killed, in an idle cluster. | not suspended in 10 s | suspended in 0.3 s |
+| The last check's three scenarios, with every node on two busy cores. | A region gave no answer, in the one run. | Both runs passed. |
+
 | option | why not |
 |---|---|
 | Count only `ECONNREFUSED`. | A proxy accepts, and then hangs up. So does the local cluster's relay. |

@@ -34,15 +34,51 @@ We guessed that voters wait too long for a congested candidate, and limited that
 
 We then had followers ignore a leader whose round trip was 1 s, or 0.5 s, over twice their quorum's, and ignore such candidates too. The worst of 60 seeds took 4.6 and 5.4 s. None of that was kept.
 
-## Not fixed yet
+## A healthy leader stops for a congested successor
 
-We took the bug for fixed, on those six seeds. Once other changes had redrawn them, a search of 60 stopped at one more miss. It has not been traced, and the rate has not been measured again.
+We took the bug for fixed, on those six seeds. But about one seed in 200 went on missing the bound, and a different one after each change of timing.
+On real processes of b06c94e2 and a crowded machine, central's links were narrowed to 45% of their load, and west waited 4.6 s. That run was not traced.
 
-It also shows on real processes. In the second round of one run of an independent review's script, on b06c94e2 and a crowded machine, central's links were narrowed to 45% of their load and west waited 4.6 s.
-In the two rounds, 354 and 116 MB were in the nodes' send queues after 20 s, and the links then carried 760 and 492 MB where about 93 were due. So something is still sent again while its first copy is queued. That has not been traced.
+Seed 159 of 40aabf2c was. West had led for seconds, and then began to hand over to central, whose fitness still showed the least latency: the report had spent seconds in the queue.
+A leader proposes nothing during a transfer, and allows it two round trips to the successor. Those took 4.5 s.
 
-## Test
+Quorums overlap, so a member with a nearer quorum than the leader's is at most twice as far away as that. Now a leader disbelieves any that is further, by more than a failure timeout. Only an obstacle of its own makes it hand over to one.
 
-In `testing/sim/src/progress/congestion.rs`, `a_congested_region_that_leads_holds_up_no_other` searches for a miss, and is expected to fail. `a_congested_region_that_leads_seldom_holds_up_another` holds what has been gained.
+| longest wait of a healthy region, in s | seeds | median | p90 | the three worst |
+|---|---|---|---|---|
+| 40aabf2c | 0 to 179 | 0.9 | 1.4 | **4.5,** 2.3, 1.9 |
+| with the rule | 150 to 599 | 0.8 | 1.3 | 3.3, 2.8, 2.7 |
+| a1d8b806, which has it | 0 to 179 | 0.9 | 1.4 | 3.5, 2.1, 2.1 |
 
-Once the least timeout was 130 ms, all 180 seeds passed, so the test is no longer expected to fail, and the guard that allowed three misses in twelve is gone. The last miss was never traced, and may only have been redrawn. So the issue stays listed.
+On processes of a1d8b806, at a load of 200, the longest waits in six rounds were 1.4, 2.5, 3.0, 0.3, 0.5 and 1.7 s.
+
+## What is left
+
+The bound is 3.6 s, so there is next to no margin. Four of the slowest seeds were traced, and show two causes:
+
+- **Word of the leader's fall is queued on every link.** In seed 207 it stepped down at 7.7 s, and the others followed its heartbeats until 9.5 s.
+- **It hands over to a neighbour behind the same links,** which has yet to notice an obstacle. The others vote for that one, and allow it a swollen round trip. Obstacles come and go several times a second there, and their timeouts grow with the round trip.
+
+The queues are that long because [records are sent again](rewinds-clog-the-link.md#a-third-try-sources-remember-what-they-sent). In those six rounds, 19 to 256 MB were queued, and the links then carried 337 to 727 MB where 62 to 85 were due.
+
+The patch for that brings out two more causes. A congested hub has the longest log, and wins the next election. And a healthy leader folds the congested region's blocks while its voters still fetch them from there, though a neighbour has them.
+These were tried on top of the patch. None was kept:
+
+| | seeds | over 2 s | worst, s |
+|---|---|---|---|
+| the patch, without the rule above | 60 | 8 | 4.7 |
+| and a follower with a cut window prefers a quick source, and then a local one | 48 | 4 | 5.9 |
+| and then a third region's | 48 | 5 | 5.1 |
+| those, and the fallen leader's region campaigns 0.7 s later | 48 | 7 | 6.1 |
+| those, and a queue on the way to a quorum is an obstacle | 48 | 4 | 5.1 |
+| the patch and the rule, at 180 KB a second, the hardest width | 50 | 9 | 3.4 |
+| and windows under 256 KiB for every region are an obstacle | 50 | 18 | 6.1 |
+| or under 1 MiB | 50 | 12 | 6.1 |
+| that, and the three preferences | 50 | 3 | 3.8 |
+
+Not tried: a voter gives up on a leader whose appends have waited a second at its gate.
+
+## Tests
+
+`a_leader_does_not_stop_for_a_successor_behind_a_congested_link`, in `crates/replication/tests/replicas/placement.rs`, failed first.
+`a_congested_region_that_leads_holds_up_no_other`, in `testing/sim/src/progress/congestion.rs`, runs 180 seeds and names any that miss the bound.

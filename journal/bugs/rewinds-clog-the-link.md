@@ -64,3 +64,39 @@ In [a second patch](../followers-backoff.patch), also **not applied,** the windo
 
 From 25 to 50 MB of that is no waste: the late region copies verdicts and commit batches. But the healthy regions wait longer, and `a_congested_region_that_leads_holds_up_no_other` fails.
 We guess that the waste is what now makes a congested region look cut off, and so keeps it from leading. That was not traced.
+
+## A third try: sources remember what they sent
+
+The bytes that roles sent over the narrowed region's links were counted by kind, in one round. About 2.6 MB a second are usual.
+
+| MB | in 18 s of narrow links | in 11 s once widened |
+|---|---|---|
+| blocks | 123 | 126 |
+| verdict and commit batches | 36 | 194 |
+| the same three, by a detour | 63 | 270 |
+| all else, with Raft and heartbeats | 5 | 6 |
+
+So Raft sends nothing again. Followers of tapes asked for about 600 and 1,000 rewinds. The source that is followed always looks the worst, since its offers wait behind its records. And each change of source is a rewind.
+A source also forgets a follower that it has not heard for 1 s, and then sends a whole window again unasked.
+
+[A third patch](../congestion-window.patch), **not applied,** has three parts. In the simulator, links of 140 KB a second were given this much, where 3.0 MB a second were due:
+
+| | MB a second |
+|---|---|
+| none of the three, and no shrinking of a source's window | 37 |
+| all three | 13 |
+| without the follower's window, which is quartered at each change of source and grows by what arrives | 24 |
+| without a source that keeps an absent follower's cursor, and resumes from it | 15 |
+| without the rule that only small messages go both directly and by a new detour | 16 |
+| all three, and a follower stays 1 or 2 s with a source that still delivers (not in the patch) | 12 to 14 |
+
+Its two tests fail without it: six sources share a narrow link, and none may send a record twice. On processes:
+
+| | rounds | queued in nodes, MB | carried once widened, MB | due | a healthy region's longest wait |
+|---|---|---|---|---|---|
+| as now | 3 | 81 to 144 | 351 to 795 | 66 to 83 | 1.2 s |
+| the patch | 6 | 0 to 20 | 108 to 144 | 53 to 58 | 1.7 s |
+
+**But it breaks promise 19 in the simulator.** The other regions waited over 2 s in 8 seeds of 60, and 4.7 s at worst. Without it, 2 of 180 passed 2 s.
+Traces bear out the earlier guess: with less waste the congested region stays in reach, and so [goes on taking part in elections](congested-leader.md#what-is-left). That must be mended first.
+The patch also needs its golden files, since `Follow` gains a field.
