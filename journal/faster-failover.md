@@ -126,5 +126,5 @@ The first two were not measured apart, and two runs cannot show that they remove
 **Left as it is.** Clients never go back to a gateway that has returned. So some of the faults in this workload find a gateway with most of its region's clients, and some one with none.
 About 1,700 hot transactions were still unanswered in each run.
 
-**The reviews' scripts** ran on a crowded machine. Those for a silent address and for a stop passed with the two fixes, and that for hanging lookups on b06c94e2. That for a narrow link [failed](bugs/congested-leader.md#not-fixed-yet).
+**The reviews' scripts** ran on a crowded machine. Those for a silent address and for a stop passed with the two fixes, and that for hanging lookups on b06c94e2. That for a narrow link [failed](bugs/congested-leader.md#what-is-left).
 That for a hub's return showed nothing, since the cluster was overloaded before the pause.
