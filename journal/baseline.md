@@ -13,8 +13,6 @@ Each version brings its own load generator and layout. Triples are east / centra
 
 ## e525ed8a, against the first version
 
-e525ed8a has [changes to backlogs and dedup tables](a-backlog-by-capacity.md#built-and-taken-back) that 1a562a17 took back. Neither this comparison nor the next was repeated without them.
-
 The command above ran on 32 AMD EPYC cores and one disk; the first version keeps the workload in `workloads/`. Every update was acked. Memory is the sum of the nine nodes' peaks, and the last column is how long the host kept the run waiting for a core.
 
 | commit | cold p50 | cold p99 | update p99 | get p99 | server cores | memory, MiB | unanswered | waited, s |

@@ -52,8 +52,8 @@ and `a_large_answer_is_encoded_on_another_thread_while_pings_are_answered`, in `
 
 `a_new_client_overtakes_a_flood_of_new_connections`, in `crates/server/tests/addresses.rs`, is expected to fail.
 
-So is `nor_on_a_slow_one`, in `testing/sim/src/progress/bursts.rs`, which sends seed 101's writes to simulated nodes that share one core. The bystander has a gateway to itself, and so waits only for what the flood was let in to do.
-The wait grows with what a byte costs: about 0.5 s at 5 ns, which the test before it has; 0.7 to 1.2 s at 18; and up to 2 s at 30. The test has 50, to be clear of the limit. So it shows the cause, and not the real figure.
+`nor_on_a_slow_one`, in `testing/sim/src/progress/bursts.rs`, sends seed 101's writes one by one to simulated nodes that share one core. It passes now that [writes in flight are bounded by time](../flight-time.md).
+The real seed sends them in bulk, which that bound does not cover, and still waits up to 1.08 s. Nor does it cover [the first burst of a flood with global acks](../flight-time.md#not-done).
 
 Seed 106 has no test but the extremes, which go by the clock. On that shared core, 2,048 such histories kept a bystander's waiting for only 0.24 s. Until it is known where the real one queued, a test could only fail for some other reason.
 

@@ -15,6 +15,9 @@ Our first guess was that a light call's 0.8 s was too short. A longer wait for h
 A connection whose last call is withdrawn [keeps its place](../../crates/flow/src/fair_queue.rs) for the next. A queue keeps up to 1,024 places, and only while its tenant has calls in it.
 A call with neither a session nor an id cannot be recognised, and still starts again.
 
+A kept place goes on gaining while its caller is away, so that many refused connections can each go once ahead of a new light call. We tried keeping only the progress that it had made in the queue.
+That story's write then stalled past its bound again. As built, the story passes on seeds 1 to 12.
+
 ## Test
 
 That story, unchanged; and `a_call_that_a_flood_of_lighter_ones_passes_is_served_at_a_retry`, in `crates/flow/tests/retries.rs`.
