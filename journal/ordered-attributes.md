@@ -129,3 +129,11 @@ The benchmark then ran with one region, the same data and the same rate of write
 | after | 1.6 | 14 / 37 | 7 / 19 |
 
 Their tails follow the unsorted search's, which has not changed, so they say little of the aim.
+
+Last, the whole benchmark ran once at 6e1b48ee, on 18 reserved cores, with no breach. Times are p50 / p99 in ms, of 337 calls each.
+
+| ten most overdue | ten last due | count of a status | ten least overdue | count of a range | any ten |
+|---|---|---|---|---|---|
+| 12.5 / 17.1 | 13.2 / 18.0 | 8.9 / 14.3 | 18.1 / 24.4 | 23.5 / 31.1 | 6.1 / 8.9 |
+
+That meets the aim of 25 ms. The nodes took 8.80 cores, against 8.11 at 869e454b on 32. The difference has not been traced, and no run without `eta` ordered was made beside it.
