@@ -132,5 +132,5 @@ impl SendTo for Vec<Effect> {
 
 /// A random number that the host draws each time it starts a role. It tells one run of a replica
 /// from another, and is the role's only source of randomness.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct BootId(pub u64);

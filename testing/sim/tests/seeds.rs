@@ -108,3 +108,8 @@ fn a_successor_that_stands_in_gives_way_when_a_survivor_loses_its_disk() {
 fn a_restored_region_keeps_no_write_without_the_one_that_its_bookmark_covered() {
     replay(240_940_075);
 }
+
+#[test]
+fn a_restored_group_counts_no_sync_notice_from_its_lost_branch() {
+    replay(245_300_436);
+}

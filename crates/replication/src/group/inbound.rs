@@ -35,6 +35,7 @@ impl RaftGroup {
         }
         let for_this_boot = raft.to_boot == Some(self.config.boot);
         if for_this_boot {
+            self.members[sender].contemporary = Some(raft.boot);
             self.members[sender].disowns_me = raft.to_superseded;
             let known = &mut self.members[sender].fork_check;
             *known = raft.fork_check.max(*known);

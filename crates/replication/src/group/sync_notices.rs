@@ -17,9 +17,16 @@ use super::quorum::AckedRange;
 
 impl RaftGroup {
     pub fn on_sync_notice(&mut self, from: Peer, notice: SyncNotice) {
-        if let Some(member) = self.members.iter_mut().find(|member| member.peer == from) {
-            member.sync_notice = member.sync_notice.max(Some(notice));
+        if let Some(at) = self.members.iter().position(|member| member.peer == from) {
+            let both = self.members[at].sync_notice.into_iter().chain([notice]);
+            self.members[at].sync_notice = both.max_by_key(|it| (self.is_of_this_branch(it), *it));
         }
+    }
+
+    /// A late notice from a lost branch may have the current term, and speak of other records.
+    fn is_of_this_branch(&self, notice: &SyncNotice) -> bool {
+        notice.leader == self.config.boot
+            || self.members.iter().any(|member| member.contemporary == Some(notice.leader))
     }
 
     /// Commits what a quorum has synced in the current term. Returns whether the commit index
@@ -29,6 +36,7 @@ impl RaftGroup {
         let term = self.term();
         let counts = |at: usize, notice: &SyncNotice| {
             notice.term == term
+                && self.is_of_this_branch(notice)
                 && !self.is_suspended(at)
                 && self.weigh(at, None, ReplicaState::Registered, notice.incarnation, None)
                     == ReplicaState::Registered
@@ -77,7 +85,10 @@ impl RaftGroup {
         let (term, index) = (self.term(), self.tape().synced());
         let current = index >= self.tape().base() && self.tape().term(index) == term;
         let Self { incarnation, committed, .. } = *self;
-        let notice = SyncNotice { term, incarnation, index, committed };
+        let leader = self.leader();
+        let leader = self.members.iter().find(|member| Some(member.peer) == leader);
+        let leader = leader.and_then(|member| member.contemporary).unwrap_or(self.config.boot);
+        let notice = SyncNotice { term, incarnation, index, committed, leader };
         let counts =
             self.replica_state() == ReplicaState::Registered || Bug::HoldUnregistered.is_planted();
         (current && counts).then_some(notice)

@@ -1,0 +1,26 @@
+# A late sync notice committed records that no disk had
+
+## How it showed
+
+Seed 245300436 was the one failure in 9,800 fresh seeds on 6e1b48ee. A stripe's new leader called its first two records committed in the turn that it was elected. An ack could have rested on that.
+
+## Cause
+
+The region had come back from snapshots of term 1. Before that it had reached term 2, and a notice from that term's leader arrived after the restart: synced through 53, committed through 52.
+The restored group then elected a leader for term 2 again, which took the notice for its own term's.
+
+Appends and acks were already safe from this, since each names the boot that it is sent to. A notice named no boot, only an incarnation, and both branches give out the same ones.
+
+## Options
+
+- *Name the receiver's boot,* as appends do. Followers notify each other, and do not know each other's boots.
+- *Count no notice until this replica is registered.* That changes no message, but only narrows the gap.
+- **Name the leader's boot** (chosen). A notice counts only if that boot has addressed the receiver's. Whoever has a leader's records has been addressed by it.
+
+## Test
+
+`a_late_sync_notice_from_a_lost_branch_commits_nothing`, in [`old_disks.rs`](../../crates/replication/tests/replicas/old_disks.rs), failed first. The seed is replayed too.
+
+## Cost
+
+A notice grows by up to ten bytes.
