@@ -17,6 +17,11 @@ Appends and acks were already safe from this, since each names the boot that it 
 - *Count no notice until this replica is registered.* That changes no message, but only narrows the gap.
 - **Name the leader's boot** (chosen). A notice counts only if that boot has addressed the receiver's. Whoever has a leader's records has been addressed by it.
 
+## Votes too
+
+An independent review of that fix found the same fault in votes and pre-votes. The library puts the sender's commit index in them, and a receiver that has a record of that index and term commits it.
+That index is now ignored unless the message names the receiver's boot. The review's two tests of this failed first.
+
 ## Test
 
 `a_late_sync_notice_from_a_lost_branch_commits_nothing`, in [`old_disks.rs`](../../crates/replication/tests/replicas/old_disks.rs), failed first. The seed is replayed too.

@@ -42,6 +42,10 @@ impl RaftGroup {
         }
         let message = message.filter(|it| self.is_well_formed(sender, it));
         let Some(mut message) = message else { return };
+        // The library commits what a candidate has committed, which may be on a lost branch.
+        if !for_this_boot {
+            message.commit_term = 0;
+        }
         if matches!(message.msg_type, MsgHeartbeat | MsgAppend | MsgSnapshot)
             && message.term >= self.term()
             && self.timer.resigned != Some(message.term)
