@@ -55,6 +55,15 @@ def rejected_ticket(r: Replay) -> str:
     return next(values["ticket"] for values in sets if "ticket" in values)
 
 
+def has_a_bookmark_past_zero(r: Replay, row: dict) -> bool:
+    """A read at position 0 gives a bookmark that every answer honours."""
+    sources = (r.rows[n] for n in row.get("parts", [row.get("bookmark_row")]) if n is not None)
+    return any(
+        has_a_bookmark_past_zero(r, it) if it["kind"] == "join" else it["got"].get("position")
+        for it in sources
+    )
+
+
 def plants(r):
     late = r.positions[len(r.positions) // 2]
     is_late = lambda row: (row["got"]["position"] or 0) > late
@@ -349,7 +358,9 @@ def api_plants(r):
         answer(
             r,
             "read",
-            lambda row: is_join(row) and "at" not in row["sent"],
+            lambda row: (
+                is_join(row) and "at" not in row["sent"] and has_a_bookmark_past_zero(r, row)
+            ),
             lambda got: got.update(position=0),
         ),
     )
@@ -358,7 +369,7 @@ def api_plants(r):
         checks.bookmarks_are_honoured,
         altered(
             r.of("watch"),
-            lambda row: row.get("bookmark_row") and row["snapshot"],
+            lambda row: has_a_bookmark_past_zero(r, row) and row["snapshot"],
             lambda row: row["snapshot"][0].update(position=0),
         ),
     )
