@@ -1,67 +1,86 @@
 # The last check
 
-An independent review recorded what clients sent and got back from a release build of 1a562a17, while nodes failed under load. It checked that record against
-[the list of promises](../testing/audit/promise-list.md). It **found no wrong answer and no lost ack, and one breach of promise 19.** The run had 16 cores of a shared machine, at a load of 100 to 350.
+An independent review recorded what clients sent and got back from release builds, while nodes failed under load. It checked that record against [the list of promises](../testing/audit/promise-list.md).
+**No record had a wrong answer or a lost ack. Promise 19's bound was missed in three runs on starved cores.** Reading found [one more fault of safety](#by-reading), which is fixed.
 
-| what ran | seed | calls | faults | result |
+## The whole check, on 6e1b48ee
+
+It ran about five clusters at a time on 24 cores, at a load of up to 145. Every part passed. The last column gives the worst stall where progress was owed, and the bound if that was not 3.6 s.
+
+| what ran | seed | calls | faults | stall, s |
 |---|---|---|---|---|
-| Leaders killed and half cut, restarts beside a dead machine, hung disks, a crowd | 13400 | 576,103 | 36 | **a region waited for `vouch`** |
-| Backups, exports and an import; restores, which are trimmed and resharded | 13401 | 55,815 | 44 | passed |
-| Indexes added and dropped on a secured cluster; a revoked token; cuts in a merge | 13402 | 68,239 | 19 | passed |
-| Disks that really fill: one, two, a cut-off region's, a shard's, and all | 13403 | 80,994 | 11 | passed |
-| [The recorded check](../testing/interop/README.md): Go, Python, Rust, gRPC, PostgreSQL and S3 | 13404 | 15,865 | 17 | passed |
-| [An outside audit](reports/outside-audit.patch): broken links, wipes, wrong dates, a flood | 13405 | 95,185 | 9 | passed |
-| Machines added, replaced, removed and repaired | 13406 | 115,406 | 17 | passed |
-| Shards split and merged, and a reshard abandoned | 13407 | 107,377 | 11 | passed |
-| Crashes in a refill, a missed rebuild, blackouts | 13408 | 105,321 | 25 | passed |
-| Regions restored and destroyed, bad disks, wrong dates | 13409 | 123,105 | 30 | passed |
-| An upgrade to `next-release`, back, and forward again | 13410 | 62,405 | 31 | passed |
-| A retention of 10 s, wrong dates, stores rebuilt from the trimmed archive, and each library's searches in transactions | 13411 | 28,680 | 14 | passed |
-| The released version's folders and client, with no load | | | | 9 tests passed |
-| `overload.toml` at scale 0.02 on three cores, and the merger's leader killed | 13413 | 856,198 answers | 1 | every answer right |
-| Emulated power loss and disk errors | 13414 | 37,211 acks | 35 | passed |
-| A cut-off region's hubs put back further than its stripes | 13415 | 4,309 | 10 | passed |
+| Leaders killed; restarts beside a dead or frozen machine | 14000 | 93,575 | 35 | 1.0 |
+| Backups, exports and an import; restores, which are trimmed and resharded | 14001 | 38,310 | 34 | |
+| Indexes added and dropped on a secured cluster; a revoked token; cuts in a merge | 14002 | 61,877 | 18 | |
+| Disks that really fill: one, two, a cut-off region's, a shard's, and all | 14003 | 76,797 | 11 | 1.7 |
+| [Through the libraries](../testing/audit/README.md#through-the-libraries): Go, Python, Rust, gRPC, PostgreSQL and S3 | 14004 | 21,043 | 24 | |
+| [An outside audit](reports/outside-audit.patch): damage, old disks, broken links, floods | 14005, 14505 | 172,476 | 20 | 3.4; 6.1 of 12.3 |
+| Machines added, replaced, removed, repaired and stopped | 14006 | 146,381 | 22 | 1.7 |
+| Shards split and merged, and a reshard abandoned | 14007 | 85,037 | 11 | 0.7 |
+| Crashes in a refill and in a cut, a missed rebuild, blackouts | 14008 | 52,988 | 18 | 1.1 |
+| Regions restored and destroyed, bad disks, wrong dates | 14009 | 58,824 | 26 | 0.8 |
+| An upgrade to a debug build of `next-release`, back, and forward again | 14010 | 71,865 | 31 | 1.6 |
+| A retention of 10 s, stores rebuilt from the trimmed archive, and each library's searches in transactions | 14011 | 15,245 | 13 | |
+| The released version's folders and client, with no load | | 9 tests | | |
+| `overload.toml` at scale 0.02 on three shared cores, and the merger's leader killed | 14013 | 821,623 answers | 1 | |
+| Emulated power loss and disk errors | 14014 | 13,362 acks | 43 | |
+| A cut-off region's hubs put back further than its stripes | 14015 | 3,336 | 10 | |
+| Members killed while frozen; short silences, which must suspend nobody; a survivor with an old disk | 14016 | 55,646 | 15 | 1.4 |
+| PostgreSQL's key migrated ten times, amid kills of its node and server, and beside long readers | 14017 | 14,042 | 23 | |
+| The leading region's links narrowed to 20 to 70% of their load, with restarts | 14018 | 45,030 | 7 | |
+| One region's links narrowed to 45%, with the others only timed | | | 5 | 1.7 |
+| Broken links between machines, and longer round trips | 14019 | 62,992 | 22 | 2.5 of 5 |
+| Hung disks, a crowd on one attribute, clocks that leap and race | 14020 | 82,655 | 21 | 1.7 |
+| A full quota, and resends of what was forgotten | 14021 | 87,391 | 4 | 0.4 |
+| A cut of 100 s, and the merger's leader killed as its 1.25 million entries merge | 14022 | 2,143,261 answers | 2 | 1.8 |
+| A rejoin from a checkpoint | 14024 | 106,618 | 5 | 0.8 |
+| Sorted searches of 30,000 entities with many ties, through 344,403 writes | 14025 | 2,585 listings | 6 | |
+| Round trips of 2 s, and slow leaders | 14026 | 57,588 | 9 | 8.3 of 13 |
+| Leaders half cut, disks wiped in turn, flipped bits | 14027 | 93,672 | 20 | 1.7 |
 
-The recorders for full disks, retention and skewed snapshots are in [a patch](reports/last-check-recorders.patch). The other runs with the same parts were:
+The outside audit and the long cut had their disks in memory. The recorders that the audit lacks are in [a patch](reports/last-check-recorders.patch).
+Beyond capacity, commits rose from about 760 a second to 1,200 or more in the burst. Two known issues showed:
 
-| commit | seeds | result |
+- [rejoin-refuses-regional-writes](bugs/rejoin-refuses-regional-writes.md): west acked 12,500 writes a second throughout its cut, and as few as 4,200 while its backlog merged.
+- [congested-leader](bugs/congested-leader.md): links that were widened again carried about eight times what was due.
+
+## After the last fixes
+
+Two fixes of [late messages that commit](bugs/late-notice-commits.md) followed, and the parts that they could touch ran again. Other tests shared the cores.
+
+| parts | 4e6a38e6, at a load of 200 to 500 | 40192938, at 80 to 280 |
 |---|---|---|
-| b06c94e2 | 13000-13113 | Promise 11 was broken; the rest passed. |
-| 067b7a9e, six parts, at a load of up to 340 | 13200-13208 | The breach below. Also, one region had no turn at a hot attribute for 30 s, and a write of 300 KB got no answer in 30 s. Starved cores are the likely cause of those two, which was not shown. |
-| b436885d | 13300-13315 | The breach below; the rest passed. |
+| Regions restored and destroyed; blackouts; the libraries; skewed snapshots | 14109, 14108, 14104, 14115: no breach | 14209, 14208, 14204, 14215: no breach |
+| Machines changed; indexes; suspensions; power loss | 14106, 14102, 14116, 14114: no breach | not run |
+| Leaders killed, seed 14100 | **a stall of 4.5 s** | 1.3 s |
+| The outside audit, seed 14105 | **a stall of 5.1 s,** in a flood | within the bound |
+| An upgrade to 4e6a38e6's `next-release`, seed 14110 | **stalls of 3.8 and 5.3 s** | 0.7 s |
+
+Around the first and last of those misses, some threads waited for a core nearly all the time. Starvation is the likely cause of all three, and was not proved to be. The second fix does nothing for them.
+A trial of seed 14505 on an unfinished build, on four crowded cores, also missed the bound: 18.9 s of 12.3.
+
+Seeds 14106 and 14108 first failed because one planted breach was not caught. It had been put on the bookmark of a read at position 0, where it is no breach. It now needs a later one, and both records pass.
 
 ## A killed replica is not always suspended
 
-A stripe's machine is killed, and 6 to 9 s later another of its region restarts. The survivors should have [suspended](second-restart.md) the first within half a second, and had not.
-So the region gave no ack until the first was back, and `status` asked for `meridian vouch`. The other regions went on.
+That was the one breach on 1a562a17, and [it is fixed](second-restart.md#missed-suspensions). On overloaded cores, a machine was killed, another of its region restarted 6 to 9 s later, and the region then waited for `meridian vouch`.
 
 ```sh
-python3 testing/audit/run.py BINARY --nodes 6 --cores 2 --seed 13400 --scenario the_mergers_leader_fails_repeatedly \
-    --scenario sequencer_leaders_fail_repeatedly --scenario a_machine_restarts_while_its_neighbour_is_down
+taskset -c 0 python3 testing/audit/run.py BINARY --nodes 6 --cores 2 --seed 14723 --scenario a_machine_restarts_while_its_neighbour_is_down
 ```
 
-It failed in all three runs on 067b7a9e and later, at loads of over 200. To compare builds, it was then run with no other work on the machine: it passed three times of three on both 1a562a17 and b06c94e2.
-So it seems to need busy cores. It also passed once on b06c94e2 at a load of about 100; that build was not tried at a higher one.
-Single kills of a stripe's machine under load left some group without a suspension after 2.5 s in 2 of 9 tries on b06c94e2, and in none of 9 on b436885d. An idle cluster suspended every time.
-
-It is not traced. By reading, the one sign that a process has ended counts only if the member was in reach then, is not heard afterwards, and is left out within 2 s. Otherwise the minute of silence applies.
-Those ways to miss it, and a fourth, [have since been closed](second-restart.md#missed-suspensions).
-
-## Writes out of order, now fixed
-
-[That bug](bugs/a-write-outlives-its-bookmark.md) was thought rare. On real processes of b06c94e2, it reordered 12 of 12 chains of bookmarked writes at the first try.
-The same seed passes with the fix. The recorder first looked for the advice to rebuild in the wrong field of `status`, and was corrected.
+With 18 nodes on one core, 40aabf2c waited at the first kill. With the fix, six kills of six needed no operator, though stalls there reached 9.2 s.
 
 ## By reading
 
-- 737d824c closed one of three ways to [strand a shard's last copy](bugs/changes-never-end.md). Unit tests showed the other two, which are fixed.
-- A recall could outrank a live leader's next configuration. It is now made only if no leader has outlived the blackout. Its story repeats the operator's word, so it does not show that one is enough.
-- Every other test that was replaced is as strict as before.
+- 4e6a38e6 ignores a sync notice from a lost branch of the log. A late request for a vote or a pre-vote could still commit a record that one disk had. Two unit tests showed it.
+  The review proposed the three lines that fix it in 58b14938, so it is no independent check of those. No run on processes delays a message across a restore on purpose.
+- Every test that was changed is as strict as before. The tests on processes now run a third as many clusters at once, so they meet less contention.
 
 ## Not checked
 
 - Any later commit.
-- The brief's sizes and rates, a backlog of minutes, and a store that lags for long.
-- Whether commits collapse beyond capacity, or a flood delays a bystander. The machine was too busy to time those.
+- The brief's sizes and rates, a backlog of ten minutes, and a store that lags for long.
+- Whether a flood delays a bystander, or commits collapse with short timeouts. Both are known issues.
 - An upgrade from 953ad49e under load, PgBouncer, PostgreSQL's failover, gzip, and clusters of one region.
-- Searches in transactions with narrow tokens or a dropped index, clocks that leap or race, and a full quota.
+- Searches in transactions with narrow tokens or a dropped index.
