@@ -106,3 +106,24 @@ with the three rates side by side on cores of their own. Each figure is one run,
 
 So eleven runs of twelve failed before, and one does now, with no failed call. That one was not traced. In it the returner shares its core with the leader, and its own turns are not yet bounded.
 It has not been tried on separate machines.
+
+## Ten times more
+
+`return_storm.py --rate RATE`, a script that is not in this repository, ran that trial ten times on each of 953ad49e and 844575a1. The builds alternated on 32 AMD EPYC cores with no warm-up, and the rates ran side by side on ten or eleven cores each.
+Before the pause the hubs took 48 to 58% of their core, and the median wait was 16 to 38 ms. No run had a breach, with 2% of the entities' reads checked. The host kept 844575a1's third round waiting 30 s for cores, and no other over 4.
+
+Each cell lists the runs in order. ∞ means that the median call failed. The script fails a run with over two bad seconds, and those are in bold.
+
+| 953ad49e, a second | worst second's median, ms | failed calls | bad seconds |
+|---|---|---|---|
+| 7,000 | ∞; 999; 1,253; 522; 410; 494; 426; 395; 410; 578 | 40,309, then none | **9**, 2, **3, 4**, 2, **3, 3**, 1, **3, 3** |
+| 10,000 | ∞; 1,671; 623; 3,031; 1,130; ∞; ∞; 819; 1,376; 1,171 | 84,256; 4,303; 0; 6,223; 3,571; 12,144; 10,644; 0; 6,661; 13 | **12, 6, 6, 6, 5, 5, 5, 6, 4, 7** |
+| 13,000 | 4,784 in the eighth, and ∞ in the others | 155,701; 30,058; 33,602; 38,055; 33,804; 35,493; 23,100; 32,953; 19,525; 17,624 | **18, 10, 8, 10, 8, 10, 9, 9, 8, 11** |
+
+| 844575a1, a second | worst second's median, ms | worst second's p99, ms | failed calls | bad seconds |
+|---|---|---|---|---|
+| 7,000 | 29, 27, 39, 30, 27, 29, 37, 27, 23, 25 | 57, 47, 63, 75, 56, 54, 65, 50, 53, 45 | none | none |
+| 10,000 | 34, 31, 47, 32, 38, 28, 41, 34, 29, 29 | 54, 56, 84, 52, 86, 53, 68, 66, 59, 59 | none | none |
+| 13,000 | 41, 50, 66, 36, 35, 43, 67, 41, 40, 42 | 203, 243, 127, 177, 126, 281, 131, 78, 132, 122 | none | none |
+
+So 953ad49e failed 27 runs of 30, and 844575a1 none. The latter's median round took 5% more processor time.
