@@ -11,6 +11,47 @@ meridian bench testing/workloads/peak.toml --scale 0.1 --data-scale 0.01 --durat
 Each version brings its own load generator and layout. Triples are east / central / west, in ms, and the floor is
 40 / 40 / 80. Every run is listed. None had a breach, and `verify` agreed after each.
 
+## 58b14938, against the first version
+
+The command above ran on 32 AMD EPYC cores and one disk; the first version keeps the workload in `workloads/`. Every update was acked. Memory is the sum of the nine nodes' peaks, and the last column is how long the host kept the run waiting for a core.
+
+| commit | cold p50 | cold p99 | update p99 | get p99 | server cores | memory, MiB | unanswered | waited, s |
+|---|---|---|---|---|---|---|---|---|
+| 04e49e1 | 53 / 52 / 93 | 92 / 87 / 138 | 102 / 100 / 148 | 16.4 | 17.10 | 5,157 | 70 | 3 |
+| | 52 / 51 / 92 | 67 / 64 / 109 | 74 / 69 / 116 | 8.7 | 16.86 | 5,189 | 65 | 5 |
+| | 53 / 52 / 93 | 96 / 76 / 133 | 99 / 86 / 142 | 9.1 | 16.82 | 5,189 | 64 | 7 |
+| 58b14938 | 50 / 50 / 90 | 55 / 55 / 95 | 118 / 117 / 198 | 8.9 | 10.63 | 6,796 | 130 | 0 |
+| | 51 / 50 / 91 | 79 / 79 / 119 | 118 / 118 / 199 | 9.1 | 10.98 | 6,787 | 142 | 1 |
+| (generator late) | 51 / 51 / 91 | 64 / 69 / 110 | 127 / 127 / 208 | 21.7 | 12.00 | 6,813 | 149 | 2 |
+
+The median of the cores is 35% lower. The cold p99 is lower in two pairs, and **higher in the second,** where the host was quiet. That tail was not traced.
+As in the comparison of e525ed8a below, an update waits longer, the nodes take 31% more memory, and twice as many calls go unanswered. All of those were hot transactions that it refused.
+
+## 6e1b48ee, against 953ad49e
+
+6e1b48ee lacks only the two fixes to replication in 4e6a38e6 and 58b14938. The command above ran on one disk, and then with `--scale 0.3 --data-scale 0.03 --dir /dev/shm`, **where a sync costs nothing.** The commits alternated on 32 AMD EPYC cores.
+**The host was busy throughout.** The last column is how long it kept a round of both scales waiting for a core. The generator was late in 953ad49e's first run at 0.1, and in all six at 0.3.
+
+| scale | commit | cold p50 | cold p99 | update p99 | get p99 | server cores | memory, MiB | hot, unanswered | waited, s |
+|---|---|---|---|---|---|---|---|---|---|
+| 0.1 | 953ad49e | 71 / 69 / 110 | 103 / 100 / 145 | 181 / 173 / 262 | 22.8 | 12.07 | 7,191 | 207 | 361 |
+| | | 54 / 53 / 94 | 70 / 66 / 114 | 134 / 131 / 218 | 11.1 | 11.11 | 7,117 | 164 | 110 |
+| | | 56 / 55 / 96 | 65 / 64 / 106 | 130 / 129 / 211 | 11.8 | 11.73 | 7,120 | 184 | 173 |
+| | 6e1b48ee | 62 / 61 / 102 | 78 / 76 / 117 | 141 / 141 / 221 | 15.6 | 11.76 | 6,810 | 192 | 264 |
+| | | 53 / 52 / 93 | 61 / 60 / 101 | 124 / 123 / 204 | 10.1 | 11.16 | 6,767 | 159 | 98 |
+| | | 55 / 54 / 95 | 71 / 70 / 112 | 136 / 135 / 217 | 12.5 | 11.32 | 6,849 | 169 | 135 |
+| 0.3 | 953ad49e | 329 / 236 / 327 | 1,855 / 1,317 / 1,121 | failed / 1,041 / 2,023 | 613 | 17.31 | 14,196 | 2,508 | 361 |
+| | | 59 / 59 / 99 | 76 / 76 / 119 | 162 / 163 / 275 | 33.3 | 17.96 | 14,155 | 1,121 | 110 |
+| | | 71 / 71 / 111 | 147 / 220 / 189 | 272 / 310 / 362 | 116 | 17.25 | 14,161 | 1,376 | 173 |
+| | 6e1b48ee | 77 / 75 / 117 | 355 / 309 / 590 | 313 / 319 / 513 | 176 | 16.51 | 14,215 | 1,348 | 264 |
+| | | 58 / 57 / 98 | 75 / 74 / 116 | 138 / 138 / 220 | 21.6 | 17.42 | 14,189 | 1,108 | 98 |
+| | | 58 / 57 / 98 | 91 / 87 / 134 | 162 / 169 / 239 | 31.3 | 17.33 | 14,194 | 1,113 | 135 |
+
+953ad49e's first run at 0.3 also left 277 cold transactions and 1.9% of updates unanswered. Every other run acked every update.
+
+**These runs show no gain or loss in waits.** The host disturbed 953ad49e more in every pair, and the ranges overlap. The medians of the cores are 3% lower at 0.1, which is within the spread, and the same at 0.3. The aim was a third fewer.
+Memory is 4% lower at 0.1, and 0.2% higher at 0.3.
+
 ## e525ed8a, against the first version
 
 The command above ran on 32 AMD EPYC cores and one disk; the first version keeps the workload in `workloads/`. Every update was acked. Memory is the sum of the nine nodes' peaks, and the last column is how long the host kept the run waiting for a core.
