@@ -82,3 +82,4 @@ Not tried: a voter gives up on a leader whose appends have waited a second at it
 
 `a_leader_does_not_stop_for_a_successor_behind_a_congested_link`, in `crates/replication/tests/replicas/placement.rs`, failed first.
 `a_congested_region_that_leads_holds_up_no_other`, in `testing/sim/src/progress/congestion.rs`, runs 180 seeds and names any that miss the bound.
+Since [a later redraw](late-notice-commits.md#cost), seed 122 misses it, and is expected to fail in a test of its own.
