@@ -42,7 +42,7 @@ Turns, screening ahead of the commit, reads at the store's position, a new log e
 those runs, and the old clients hardly touched them. They paused 20 ms between calls, about as long as a store lags. Few of their
 verdicts hung on one plain write. No story damaged a file. So another reader added [clients](../testing/audit/contention_clients.py) and
 [stories](../testing/audit/targeted_faults.py) for each, and [Porcupine](../testing/audit/README.md#porcupine). The last runs' counts are in
-[promises.md](../docs/guide/promises.md#the-last-audit). Two just before, on 78c419f, had 519,482 calls, 218 faults and no breach.
+[promises.md](../docs/guide/promises.md). Two just before, on 78c419f, had 519,482 calls, 218 faults and no breach.
 
 **One breach, of recovery and not of an answer.** A flipped bit in `node.stamp` stopped its node until somebody emptied the folder,
 though the runbook says that damage mends itself. The damage tests had spoiled only roles' files. Such a node now starts every role

@@ -50,7 +50,7 @@ After the changes seed 0 passed whole, with 357 ms at most. The other seeds were
 and once failed by a new client's 1.14 s, while a compiler had the same cores.
 
 **Many writes of 2 KB, to one entity.** We guessed that turns were too long, or unfair. A gateway did start writes in the order that they came, and now
-[takes them round robin](../crates/server/src/host/write_queue.rs) by session, but that alone still gave 1.13 and 1.15 s. Credit counts calls and has no limit until it meets
+takes them round robin by session, but that alone still gave 1.13 and 1.15 s. Credit counts calls and has no limit until it meets
 a queue, so tens of megabytes got in at each gateway, all for one stripe. [Admission](../crates/roles/src/gateway/admission.rs) now also bounds the bytes of the writes that are running.
 With 4 MB a gateway no thread was full, and four runs still failed by 1.11 to 1.45 s: a stripe sends another region only 4 MB a round trip.
 It is 1 MB for each core, and the first 256 bytes of a write are not counted. The price is that writes of 1 to 4 KB go no faster than that in a round trip.

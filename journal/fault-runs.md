@@ -88,7 +88,7 @@ No breach in any. The VMs' hosts were noisy.
 | [the same, with the crash 8 s into the catch-up](reports/lagging-archive-crashed-again.json) | 8-core VM; just before aa569d4 | Current in 30 s, through the crash. Commits stayed at 750 a second. The median second's p99 was 57 ms while it lagged, and 81 while it caught up, on the same cores. For 15 s, long before that, the whole VM was starved and refused updates. |
 | [`overload.toml`](reports/overload-third.json), scale 0.05 | 8-core VM; 1dc3221 | Commits were 1,870 a second before the burst, and over 3,300 in each second that we sampled during it. Waits were normal within 4 s. |
 | [power loss, with regional acks](reports/power-loss-regional-again.json) | nine VMs; 2a37650 | One node, one region, all nine, and then a destroyed and rebuilt region. No covered ack was lost. |
-| the same faults and more, under [the audit](../docs/guide/promises.md#on-separate-machines) | nine VMs; 4c186a8 | The same, for both kinds of ack. |
+| the same faults and more, under [the audit](../docs/guide/promises.md) | nine VMs; 4c186a8 | The same, for both kinds of ack. |
 | `failures.toml`, scale 0.1 | a quiet machine; 4c186a8 | The longest cold wait after one machine's failure was 726 ms; after a broken link 1,058, and after a region's cut 1,574. |
 | simulator | 4c186a8 | Two of 20,000 seeds stalled: a leader of the merger that its neighbours could not hear kept choosing one of them as its heir. Fixed in 0fad7df, on which all 20,000 pass, and reach each of the seven ways to recover. |
 

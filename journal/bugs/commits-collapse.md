@@ -87,7 +87,7 @@ An independent review then found worse in the simulator, where the limit is not 
 about 300 committed, where there was room for 3,600; and after a burst of 4 s, waits were long for 10. Credit falls to almost nothing while the stores are behind. When they have caught up, the reported queue drops to zero at once, and credit that is
 hardly used is unlimited. So all that had waited went in together, 3,500 transactions in a quarter of a second, and the stores were 6 s behind again.
 
-Now a gateway also [paces transactions by the stores' rate](../../crates/roles/src/gateway/store_pace.rs). The queue says how far back in the log the stores are, and so how much they have applied, and how fast.
+Now a gateway also paces transactions by the stores' rate. The queue says how far back in the log the stores are, and so how much they have applied, and how fast.
 The pace is the best such rate, raised or lowered to keep half a second of the gateway's transactions unapplied. It starts when the queue passes 250 ms, if transactions have come half as fast again as that rate.
 So a stall or a flood of other calls starts none, and one slow copy is not in the queue at all. It grows by a tenth each heartbeat while the queue is short, and is lifted once no transaction has waited for 3 s.
 

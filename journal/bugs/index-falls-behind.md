@@ -18,7 +18,7 @@ slower for good.
 - **The indexes' queue is reported apart:** the best copy of each shard, the worst shard of each region, and the lower
   median of the regions. So one slow copy slows nobody, unless it is the only one. At first only open regions counted, so with one
   region away the last open one's copy slowed the third's backlog. The rejoining region's index is then heard too.
-- **A call [pays for its terms](../../crates/roles/src/gateway/indexing.rs)** before its usual credit, from the first word.
+- **A call pays for its terms** before its usual credit, from the first word.
   That includes transactions, copies and `indexed` values. There are four classes by size, and the largest yields first.
   Calls of under 32 terms always have 100,000 a second for each shard, and the peak needs about as many. Load that
   favours one shard gets one shard's rates.
@@ -34,7 +34,7 @@ flooded, it was 0.6 s, and 0.8 s with texts of a megabyte. Writers of no text, o
 ## The longest texts
 
 Each gateway lets one call in on an overdraft, however large. The shard's stripe leader and the sequencer in each region then
-[pace heavy requests](../../crates/log/src/pacer.rs), so six of the largest go in every 2 s. But that is by their size, whatever the indexes' queue, and a megabyte of text already costs the most that anything can.
+pace heavy requests, so six of the largest go in every 2 s. But that is by their size, whatever the indexes' queue, and a megabyte of text already costs the most that anything can.
 Thirty gateways were each sent new words at one moment, as writes and transactions, with the whole cluster on six cores:
 
 | in each write | in each transaction | the longest search, in each run |
@@ -45,7 +45,7 @@ Thirty gateways were each sent new words at one moment, as writes and transactio
 
 So it was taken for no bug, until an independent review tried the last two.
 
-Now a call of over 150,000 terms also needs a [permit](../../crates/roles/src/hub/text_permits.rs) from the hub that leads its region's sequencer. Gateways get those in turn: one every 2 s, or every 30 s while the indexes are behind.
+Now a call of over 150,000 terms also needs a permit from the hub that leads its region's sequencer. Gateways get those in turn: one every 2 s, or every 30 s while the indexes are behind.
 So three such texts go in together, and no more until the indexes have taken them. A gateway that no hub answers for a second goes without. In the simulator, with thirty gateways and indexes that need a quarter of a second for
 each text, the longest search fell from 1.4 s to 0.8 s. The runs in the table have not been repeated.
 

@@ -14,10 +14,10 @@ The wait started afresh in each, with up to 1.6 s, or half of the time that was 
 
 ## Fix
 
-A call [adds up its waits](../../crates/roles/src/gateway/call_queue.rs), and both limits are for the sum. Counting from the call's start would be simpler, but would refuse at once one that had waited for its bookmark or its turn.
+A call adds up its waits, and both limits are for the sum. Counting from the call's start would be simpler, but would refuse at once one that had waited for its bookmark or its turn.
 A wait that has no limit but half the timeout, as for index credit, does not count towards the 1.6 s.
 
-Before the role sees a plain write, it waits in [its host's queue](../../crates/server/src/host/write_queue.rs), for longer the busier the core is. That came off its timeout, but did not count towards the 1.6 s:
+Before the role sees a plain write, it waits in its host's queue, for longer the busier the core is. That came off its timeout, but did not count towards the 1.6 s:
 with 4,000 writes, and 20 ms for each iteration of the gateway's loop, the last was refused after 1.9 s. It now counts too.
 
 ## What is left

@@ -12,7 +12,7 @@ transactions, while it went on taking the writes that caused this.
 
 ## Fix
 
-Each gateway keeps a [congestion window](../../crates/roles/src/gateway/regional_window.rs) of the `regional` writes that it
+Each gateway keeps a congestion window of the `regional` writes that it
 has acked and that are not yet folded: what was folded in the last 400 ms and one and a half round trips. Beyond it they
 are paced slower than they are folded, and wait in a queue of their own, which is fair to tokens and sessions. No other
 call waits there. Once none has been folded for a second or so there is no limit, so a cut-off region takes them as before.

@@ -14,7 +14,7 @@ Their waits rose in step with the generator's lateness, so we take that for the 
 
 Two further runs printed the state of each gateway's admission every second. They showed two things.
 
-1. **Folds from the start of the cut set the pace.** The others fold a few of the region's blocks just as it is cut off, and it learns of that first when it returns. Its [window](../../crates/roles/src/gateway/regional_window.rs) takes those for the
+1. **Folds from the start of the cut set the pace.** The others fold a few of the region's blocks just as it is cut off, and it learns of that first when it returns. Its window takes those for the
    rate of folding, and paces writers by it, while the region replays what the others did without it. After a cut of 60 s a gateway that had taken 1.3 MB a second was held to 46 KB, for 3 s. This ends with the backlog's first fold, or after 5.6 s.
    It cannot be what happened after 610 s, by when the window has dropped its marks for those blocks.
 2. **Catching up makes the gateway's thread late, and lateness cuts write credit.** After a cut of 610 s, in a run that had gone wrong before, west's gateways were up to 82 ms late, where plain writes yield at 25, though the hubs reported no queue. Credit fell to between

@@ -34,5 +34,5 @@ In `crates/log/tests/stripe.rs`: `a_resend_is_acked_only_with_the_block_that_hol
 None for a first send: its block is the last in which its stripe grew, which the sequencer has in memory. A resend takes about twice the logarithm of its block's age in turns, each of which reads at most 32 headers.
 A stripe that was idle adds a turn for each 32 blocks that do not name it.
 
-By reading, not measured: a resend's block may be from an earlier leader of the sequencer, and then makes a gateway's [window](../../crates/roles/src/gateway/regional_window.rs) forget the acks that it was tracking, as a change of leader does.
+By reading, not measured: a resend's block may be from an earlier leader of the sequencer, and then makes a gateway's window forget the acks that it was tracking, as a change of leader does.
 That affects only the pacing of `regional` writes.

@@ -9,7 +9,7 @@ The same happened with timeouts of a second, if verdicts came in bunches 300 ms 
 
 ## Cause
 
-A gateway [limits its transactions in the log](../../crates/roles/src/gateway/limit.rs) by how long their verdicts take. One that timed out freed its slot, though the log still had it, and its verdict was not measured.
+A gateway limits its transactions in the log by how long their verdicts take. One that timed out freed its slot, though the log still had it, and its verdict was not measured.
 So once the log was a whole timeout behind, the limit heard of no delay, and grew. The log's queue then grew too, for every caller.
 
 ## Fix
