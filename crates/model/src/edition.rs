@@ -23,8 +23,10 @@ pub struct Edition(pub u8);
 
 impl Edition {
     /// The oldest that this build can write.
-    pub const OLDEST: Self = Self(1);
-    pub const NEWEST: Self = if RAISED.is_empty() { Self::OLDEST } else { Self::OLDEST.next() };
+    pub const OLDEST: Self = Self(RAISED.len() as u8);
+    pub const NEWEST: Self = Self::OLDEST.next();
+    /// The one after release 0.2.0's. Whatever that release cannot read waits until it is written.
+    pub const SECOND: Self = Self(2);
 
     #[must_use]
     pub const fn next(self) -> Self {

@@ -10,11 +10,15 @@ use serde::{Deserialize, Serialize};
 
 use crate::{Edition, Editions, StoreKind};
 
-/// The formats whose versions are one higher in [`Edition::NEWEST`] than in [`Edition::OLDEST`].
-#[cfg(not(feature = "next-release"))]
-pub(crate) const RAISED: &[Format] = &[];
-#[cfg(feature = "next-release")]
-pub(crate) use crate::next_release::RAISED;
+/// The formats whose versions are one higher in edition 2 than in 1, besides `peer` and `folder`.
+const RAISED_BY_EDITION_2: &[Format] = &[];
+
+/// What each edition after the first has raised.
+pub(crate) const RAISED: &[&[Format]] = &[
+    RAISED_BY_EDITION_2,
+    #[cfg(feature = "next-release")]
+    crate::next_release::RAISED,
+];
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub enum Format {
@@ -67,7 +71,7 @@ impl Format {
     const ARCHIVE: Self = Self::Store(StoreKind::Archive);
     const STREAM: Self = Self::Store(StoreKind::Stream);
 
-    /// From the oldest that this build reads, to that of [`Edition::OLDEST`].
+    /// From the oldest that this build reads, to that of edition 1.
     const fn name_and_versions(self) -> (&'static str, RangeInclusive<u8>) {
         match self {
             Self::Peer => ("peer", 8..=8),
@@ -107,9 +111,9 @@ impl Format {
     }
 
     pub fn version_in(self, edition: Edition) -> u8 {
-        let is_raised =
-            edition > Edition::OLDEST && (self.shuts_out_old_builds() || RAISED.contains(&self));
-        self.name_and_versions().1.end() + u8::from(is_raised)
+        let editions = RAISED.iter().take(usize::from(edition.0.saturating_sub(1)));
+        let raises = editions.map(|it| u8::from(self.shuts_out_old_builds() || it.contains(&self)));
+        self.name_and_versions().1.end() + raises.sum::<u8>()
     }
 
     /// Every edition raises these, as soon as it is required.
