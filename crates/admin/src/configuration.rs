@@ -12,9 +12,9 @@ use meridian_steward::stranded_replica;
 use tokio::time::{Instant, sleep, timeout_at};
 
 use crate::http::{self, HttpEndpoint};
-use crate::{ClusterStatus, POLL, wait_for};
+use crate::{ClusterStatus, POLL, quorum_read, wait_for};
 
-const FETCH_TIMEOUT: Duration = Duration::from_secs(8);
+pub(crate) const FETCH_TIMEOUT: Duration = Duration::from_secs(8);
 /// How long a command that can do without the latest configuration waits for it.
 const FOLLOW_TIMEOUT: Duration = Duration::from_secs(1);
 /// Nodes without a hub are asked after this long. Once one has answered, the rest have as long again.
@@ -22,6 +22,8 @@ const HEAD_START: Duration = Duration::from_millis(50);
 /// An amendment may be lost on its way, so it is sent again after this long.
 const RESEND_AFTER: Duration = Duration::from_secs(2);
 const AMEND_TIMEOUT: Duration = Duration::from_secs(30);
+const UNSETTLED: &str = "the change has not committed in time, though it yet may; see `meridian \
+    status`, and run this again";
 
 /// The configuration that one node has, with the credentials that it was asked with.
 pub async fn fetch_configuration(node: HttpEndpoint<'_>) -> Result<Cluster> {
@@ -29,46 +31,71 @@ pub async fn fetch_configuration(node: HttpEndpoint<'_>) -> Result<Cluster> {
     Ok(node.credentials.cloned().into_iter().fold(cluster, Cluster::with_credentials))
 }
 
-/// The cluster as its nodes now have it; or as it is `known`, if none says so soon.
+/// The same, from a node of the `known` cluster.
+pub(crate) async fn configuration_at(known: &Cluster, address: &str) -> Result<Cluster> {
+    let node = HttpEndpoint { address, credentials: known.credentials() };
+    let found = fetch_configuration(node).await?;
+    ensure!(found.config_hash() == known.config_hash(), "{address} is of another cluster");
+    // Until the first change, each machine goes by its own copy of the cluster file.
+    let is_unchanged = found.version().max(known.version()) == Version::default();
+    Ok(if is_unchanged { known.clone() } else { known.updated_to(found) })
+}
+
+/// The cluster as the nearest nodes have it; or as it is `known`, if none says so soon. That will do to
+/// find nodes by. Whatever shows, records or changes a setting must [confirm](crate::confirm) it.
 pub async fn follow(known: &Cluster) -> Cluster {
     follow_to(known, |_| true).await
 }
 
 /// The same, but distant nodes are waited for while no answer `is_awaited`.
 pub async fn follow_to(known: &Cluster, is_awaited: impl Fn(&Cluster) -> bool) -> Cluster {
-    let found = latest(known, FOLLOW_TIMEOUT, is_awaited).await;
-    found.map_or_else(|_| known.clone(), |(cluster, _)| cluster)
+    let ask = async |node: usize| {
+        let node = &known.nodes()[node];
+        if !node.roles.contains(&RoleName::Hub) {
+            sleep(HEAD_START).await;
+        }
+        configuration_at(known, &node.api).await
+    };
+    let mut asks = FuturesUnordered::new();
+    known.present_nodes().for_each(|node| asks.push(ask(node)));
+    let (mut deadline, mut found) = (Instant::now() + FOLLOW_TIMEOUT, Vec::new());
+    while let Ok(Some(answer)) = timeout_at(deadline, asks.next()).await {
+        if answer.as_ref().is_ok_and(&is_awaited) {
+            deadline = deadline.min(Instant::now() + HEAD_START);
+        }
+        found.extend(answer);
+    }
+    found.into_iter().max_by_key(Cluster::version).unwrap_or_else(|| known.clone())
 }
 
-/// Commits the changes that `draft` gives, until it gives none. It is called again with each new
-/// configuration, since another amendment may have come first.
+/// Commits the changes that `draft` gives, until it gives none for a [confirmed](crate::confirm)
+/// configuration. It is called again with each new one, since another amendment may have come first.
 pub async fn amend(
     known: &Cluster,
     mut draft: impl FnMut(&Cluster) -> Result<Vec<Change>>,
 ) -> Result<Cluster> {
     let (started, mut sent) = (Instant::now(), None);
     loop {
-        let is_awaited = |it: &Cluster| {
-            it.version() >= known.version()
-                && sent.is_none_or(|(version, _)| it.version() > version)
+        let (cluster, address) = match quorum_read::read(known).await {
+            Err(_) if sent.is_some() && started.elapsed() < AMEND_TIMEOUT => {
+                sleep(POLL).await;
+                continue;
+            }
+            found if sent.is_some() => found.context(UNSETTLED)?,
+            found => found?,
         };
-        let (cluster, address) = latest(known, FETCH_TIMEOUT, is_awaited).await?;
         let amendment = Amendment { expects: cluster.version(), changes: draft(&cluster)? };
         if amendment.changes.is_empty() {
             return Ok(cluster);
         }
         cluster.amend(&amendment, Timeline::default())?;
-        ensure!(
-            started.elapsed() < AMEND_TIMEOUT,
-            "the change has not committed within {AMEND_TIMEOUT:?}, though it yet may; see \
-             `meridian status`, and run this again"
-        );
+        ensure!(started.elapsed() < AMEND_TIMEOUT, UNSETTLED);
         let is_recent = |(version, at): (Version, Instant)| {
             version >= amendment.expects && at.elapsed() < RESEND_AFTER
         };
         if !sent.is_some_and(is_recent) {
             sent = Some((amendment.expects, Instant::now()));
-            let node = HttpEndpoint { address, credentials: known.credentials() };
+            let node = HttpEndpoint { address: &address, credentials: known.credentials() };
             let body = Some(serde_json::to_vec(&amendment)?);
             if let Ok((400..=403, why)) =
                 http::request(node, AMENDMENT_PATH, body, FETCH_TIMEOUT).await
@@ -95,39 +122,4 @@ pub async fn recall_stranded_replica(
         now.cluster.version() > cluster.version() && now.roles().any(|(peer, _)| peer == it.role)
     };
     wait_for(cluster, AMEND_TIMEOUT, is_back).await
-}
-
-/// With the address of a node that has it. The nearest nodes may be cut off from the rest, so an answer
-/// ends the wait at once only if it `is_awaited`.
-async fn latest(
-    known: &Cluster,
-    timeout: Duration,
-    is_awaited: impl Fn(&Cluster) -> bool,
-) -> Result<(Cluster, &str)> {
-    let ask = async |node: usize| {
-        let node = &known.nodes()[node];
-        if !node.roles.contains(&RoleName::Hub) {
-            sleep(HEAD_START).await;
-        }
-        let found = fetch_configuration(HttpEndpoint::of(known, node)).await?;
-        ensure!(found.config_hash() == known.config_hash(), "{} is of another cluster", node.api);
-        // Until the first change, each machine goes by its own copy of the cluster file.
-        let is_unchanged = found.version().max(known.version()) == Version::default();
-        Ok((if is_unchanged { known.clone() } else { known.updated_to(found) }, node.api.as_str()))
-    };
-    let mut asks = FuturesUnordered::new();
-    known.present_nodes().for_each(|node| asks.push(ask(node)));
-    let (mut deadline, mut found, mut failure) = (Instant::now() + timeout, Vec::new(), None);
-    while let Ok(Some(answer)) = timeout_at(deadline, asks.next()).await {
-        match answer {
-            Ok(answer) => {
-                let patience = if is_awaited(&answer.0) { HEAD_START } else { FOLLOW_TIMEOUT };
-                deadline = deadline.min(Instant::now() + patience);
-                found.push(answer);
-            }
-            Err(error) => failure = Some(format!("no node answers: {error:#}")),
-        }
-    }
-    let newest = found.into_iter().max_by_key(|(cluster, _)| cluster.version());
-    newest.with_context(|| failure.unwrap_or("no node answers".into()))
 }

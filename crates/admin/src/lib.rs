@@ -13,6 +13,7 @@ mod diagnosis;
 pub mod http;
 mod lost_shards;
 mod moves;
+mod quorum_read;
 mod rebuild;
 mod restore;
 mod sets;
@@ -26,6 +27,7 @@ pub use configuration::{amend, fetch_configuration, follow, follow_to, recall_st
 pub use diagnosis::{Finding, Symptom, diagnose};
 use meridian_model::ClusterId;
 pub use moves::MoveSummary;
+pub use quorum_read::confirm;
 use rand::RngExt;
 pub use rebuild::rebuild;
 pub use restore::{RestoreProgress, restore};

@@ -41,7 +41,7 @@ fn index_kind() -> impl TypedValueParser<Value = IndexKind> {
 }
 
 pub(crate) async fn run(context: &GlobalArgs, command: IndexCommand) -> Result<Exit> {
-    let cluster = context.load_cluster()?;
+    let cluster = meridian_admin::confirm(&context.load_cluster()?).await?;
     if let IndexCommand::Drop { attributes, kind } = &command {
         let sets = [cluster.serving(StoreKind::Index), cluster.eventual_set(StoreKind::Index)];
         for name in attributes {

@@ -45,11 +45,13 @@ impl FromStr for Age {
 }
 
 pub(crate) async fn run(context: &GlobalArgs, command: RetentionCommand) -> Result<Exit> {
-    let draft = |cluster: &Cluster| match command {
-        RetentionCommand::Set { age: Age(age) } if cluster.retention() != age => {
-            Ok(vec![Change::SetRetention(age)])
-        }
-        _ => Ok(Vec::new()),
+    let mut first = None;
+    let draft = |cluster: &Cluster| {
+        let RetentionCommand::Set { age: Age(age) } = command else { return Ok(Vec::new()) };
+        // Even the same age takes a new version, which voids an earlier change that is still on its way.
+        let is_new = *first.get_or_insert(cluster.version()) != cluster.version();
+        let is_set = is_new && cluster.retention() == age;
+        Ok(Vec::from_iter((!is_set).then_some(Change::SetRetention(age))))
     };
     let retention = meridian_admin::amend(&context.load_cluster()?, draft).await?.retention();
     let text = match retention.map(humantime::format_duration) {

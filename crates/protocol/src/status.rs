@@ -4,7 +4,10 @@ use std::fmt;
 use std::time::Duration;
 
 use meridian_flow::{Resource, ResourceStatus};
-use meridian_model::{BlockId, EntryCounts, Epoch, Index, Key, Name, Peer, Position, Stripe};
+use meridian_model::cluster::Version;
+use meridian_model::{
+    BlockId, EntryCounts, Epoch, Index, Key, LogTime, Name, Peer, Position, Stripe, Timeline,
+};
 use serde::{Deserialize, Serialize};
 
 use crate::records::Watermark;
@@ -12,6 +15,7 @@ use crate::{BootId, DiskPressure, ForkCheck, RegionHealth, ReplicaState, Trouble
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 #[serde(tag = "role", rename_all = "snake_case")]
+#[allow(clippy::large_enum_variant, reason = "a role has only one at a time")]
 pub enum Status {
     Hub(HubStatus),
     Stripe(StripeStatus),
@@ -75,6 +79,8 @@ pub struct HubStatus {
     pub health: RegionHealth,
     pub sequencer: GroupStatus,
     pub merger: GroupStatus,
+    /// `None` from a hub of 0.2.0.
+    pub logged: Option<LoggedConfiguration>,
     /// For each region, the last block that this hub holds.
     pub blocks: Vec<BlockId>,
     pub certified: Watermark,
@@ -90,6 +96,15 @@ pub struct HubStatus {
     pub hottest: Vec<Hotspot>,
     pub resources: Vec<ResourceStatus>,
     pub ids: DedupStatus,
+}
+
+/// The configuration that the global log has, as of the last fold that a hub knows to be committed.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct LoggedConfiguration {
+    pub version: Version,
+    /// Of that fold.
+    pub timeline: Timeline,
+    pub time: LogTime,
 }
 
 /// How full a certifier's, or a stripe's, dedup table is.

@@ -4,6 +4,7 @@
 
 mod bad_input;
 mod clocks;
+mod configuration;
 mod costs;
 mod damage;
 mod faults;

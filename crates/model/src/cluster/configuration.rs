@@ -49,6 +49,14 @@ pub struct Version {
     pub number: u64,
 }
 
+impl Version {
+    /// Whether this has every change of a `logged` version of the same branch. A recall outranks a
+    /// change that it has crossed, but has no higher number.
+    pub fn includes(self, logged: Self) -> bool {
+        self == logged || (self > logged && self.number > logged.number)
+    }
+}
+
 impl fmt::Display for Version {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         self.number.fmt(f)
