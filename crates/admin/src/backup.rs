@@ -1,10 +1,12 @@
 //! Brings a backup up to the cluster's newest position.
 //!
 //! Each shard is pulled from any sound copy, and from another if that fails. A copy sends only what
-//! the backup lacks, with a checksum of the rest, so a backup is never extended by another history.
+//! the backup lacks, with a checksum of the rest. Where there is no checksum, the log must confirm that
+//! it has the backup's points. So a backup is never extended by another history.
 
 use std::cell::Cell;
 use std::fs::{self, File};
+use std::ops::RangeInclusive;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
@@ -14,13 +16,15 @@ use meridian_model::{Cluster, Date, LogId, Peer, Position, Region, Shard, StoreK
 use meridian_protocol::AdminCommand;
 use meridian_protocol::status::{LogCheck, StoreStatus};
 use meridian_server::backups::{ArchiveCopy, ChunkHeader, PULL_PATH, PullRequest, take_frame};
-use meridian_stores::backup::{BackupSummary, Location, replaces_history};
-use meridian_stores::{Store, StoreError, StoreSpec, Tuning};
+use meridian_stores::backup::{
+    Backup, BackupSource, BackupSummary, Continuation, Location, ShardWriter,
+};
+use meridian_stores::{StoreError, StoreSpec, Tuning};
 use tokio::task::spawn_blocking;
 
-use crate::archives::{copies_of, for_shards, host_of};
+use crate::archives::{copies_of, first_lost, for_shards, host_of, latest};
 use crate::http::Download;
-use crate::{ClusterStatus, POLL, send_command};
+use crate::{ClusterStatus, POLL, confirm, send_command};
 
 /// A copy that sends nothing for this long, or takes this long to save, makes way for the next.
 const SILENCE: Duration = Duration::from_secs(15);
@@ -30,16 +34,26 @@ const RETRY_PAUSE: Duration = Duration::from_millis(250);
 
 #[derive(Debug, thiserror::Error)]
 #[error(
-    "it has forgotten writes that the backup lacks: keep that backup, use a new folder, and back up \
-     more often than the retention"
+    "it has forgotten writes that the backup lacks: keep any finished backup, and use a new folder. \
+     Backups must come more often than the retention, and take less time"
 )]
 struct ForgottenByDonor;
 
+#[derive(Debug, thiserror::Error)]
+#[error(
+    "after position {0} the backup mixes two histories, since it was extended after the cluster had \
+     been put back to older disks: use a new folder"
+)]
+struct MixedAfter(Position);
+
+#[derive(Clone, Copy)]
 struct BackupRun<'a> {
     cluster: &'a Arc<Cluster>,
     location: &'a Location,
     log: Option<LogId>,
-    /// The newest position that any node reported when the run began.
+    /// Where the last finished run ended.
+    finished: Position,
+    /// The position that every shard must reach.
     target: Position,
     preferred: Option<Region>,
     progress: &'a dyn Fn(usize),
@@ -47,42 +61,73 @@ struct BackupRun<'a> {
 
 /// It reads the copies in the `preferred` region while it can. `progress` is given the size of each
 /// piece that has been written.
+///
+/// If the log cannot confirm where it ends, this saves all that is in reach, and then fails.
 pub async fn back_up(
     cluster: &Arc<Cluster>,
     location: &Location,
     preferred: Option<Region>,
     progress: &dyn Fn(usize),
 ) -> Result<BackupSummary> {
-    let polled = ClusterStatus::take(cluster).await;
-    let sound = polled.roles().filter(|(_, status)| status.log_check() == LogCheck::Confirmed);
-    let marks = sound.filter_map(|(_, status)| status.mark());
-    let Some(newest) = marks.filter(|it| it.hash.log.is_some()).max_by_key(|it| it.position) else {
-        bail!("no node reports a log to back up: {}", polled.problems().join("; "));
+    let mut cluster = Arc::clone(cluster);
+    let confirmed = async {
+        cluster = confirm(&cluster).await?.into();
+        latest(&cluster).await
     };
-    let (log, shards) = (newest.hash.log, cluster.shards(StoreKind::Archive));
+    let confirmed = confirmed.await;
+    let polled = ClusterStatus::take(&cluster).await;
+    let cluster = &polled.cluster;
+    cluster.editions().enforce()?;
+    let (log, end) = match &confirmed {
+        Ok(end) => (end.log, end.position),
+        Err(_) => newest_in_reach(&polled)?,
+    };
     let gateway = polled.newest_gateway().map(|(_, gateway)| gateway);
-    let target = newest.position.max(polled.head());
+    let target = end.max(polled.head());
     // More entries may yet be merged at the gateway's date itself.
     let time = gateway.and_then(|it| it.date?.as_micros().checked_sub(1)).map(Date::from_micros);
 
     let _lock = lock(location).with_context(|| format!("cannot write a backup in {location}"))?;
-    if let Some(last) = BackupSummary::read(location)? {
-        ensure!(
-            (last.cluster, last.log, last.shards.into()) == (cluster.id(), log, shards.len()),
-            "{location} holds a backup of another cluster, or of other shards: use a new folder"
-        );
+    let shards = cluster.shards(StoreKind::Archive).len() as u16;
+    let last = BackupSource { cluster: cluster.id(), log, shards }.begin(location)?;
+    if let Some(position) = last.as_ref().and_then(|last| last.mixed_after) {
+        bail!(MixedAfter(position));
     }
-    let run = BackupRun { cluster, location, log, target, preferred, progress };
-    let ends = for_shards(shards.clone(), async |shard| run.extend(shard).await).await?;
+    let finished = last.as_ref().map_or(Position::ZERO, |last| last.position);
+    let run = BackupRun { cluster, location, log, finished, target, preferred, progress };
+    let position = run.extend_all().await;
+    if let (Err(error), Some(last)) = (&position, &last)
+        && let Some(&MixedAfter(position)) = error.downcast_ref()
+    {
+        BackupSummary { mixed_after: Some(position), ..last.clone() }.write(location)?;
+    }
     let summary = BackupSummary {
         cluster: cluster.id(),
         log,
-        position: ends.into_iter().min().expect("a cluster has shards"),
-        time,
-        shards: shards.len() as u16,
+        position: position?,
+        time: time.max(last.and_then(|last| last.time)),
+        shards,
         attributes: cluster.attributes().clone(),
+        mixed_after: None,
     };
-    summary.write(location).map(|()| summary)
+    let summary = Backup::finish(location, summary)?;
+    confirmed.with_context(|| {
+        format!(
+            "the backup may lack acked writes: {location} has only what is in reach, and restores \
+             through position {}",
+            summary.position
+        )
+    })?;
+    Ok(summary)
+}
+
+fn newest_in_reach(polled: &ClusterStatus) -> Result<(Option<LogId>, Position)> {
+    let sound = polled.roles().filter(|(_, status)| status.log_check() == LogCheck::Confirmed);
+    let marks = sound.filter_map(|(_, status)| status.mark());
+    match marks.filter(|it| it.hash.log.is_some()).max_by_key(|it| it.position) {
+        Some(newest) => Ok((newest.hash.log, newest.position)),
+        None => bail!("no node reports a log to back up: {}", polled.problems().join("; ")),
+    }
 }
 
 /// Two runs would take each other's new files for orphans. On S3, the later fences the earlier.
@@ -95,14 +140,33 @@ fn lock(location: &Location) -> Result<Option<File>> {
 }
 
 impl BackupRun<'_> {
-    /// Returns the position that the shard's backup has reached.
-    async fn extend(&self, shard: Shard) -> Result<Position> {
+    /// Returns the last position whose state every shard has.
+    async fn extend_all(mut self) -> Result<Position> {
+        loop {
+            let shards = self.cluster.shards(StoreKind::Archive);
+            let held = for_shards(shards, async |shard| self.extend(shard).await).await?;
+            let start = held.iter().map(|it| *it.start()).max().expect("a cluster has shards");
+            let end = held.iter().map(|it| *it.end()).min().expect("a cluster has shards");
+            if start <= end {
+                return Ok(end);
+            }
+            // The retention passed the first shards while they were copied. A shard's start is now fixed.
+            self.target = start;
+        }
+    }
+
+    /// Returns the positions whose state the shard's backup has.
+    async fn extend(&self, shard: Shard) -> Result<RangeInclusive<Position>> {
         let spec = StoreSpec::new(self.cluster, StoreKind::Archive, shard, Tuning::default());
         let location =
             self.location.shard(shard.0 - self.cluster.serving(StoreKind::Archive).first.0);
         let place = location.to_string();
-        let backup = spawn_blocking(move || location.open_archive(&spec)).await?;
-        let backup = backup.with_context(|| format!("cannot open {place}"))?;
+        let backup = spawn_blocking(move || ShardWriter::open(&location, &spec)).await?;
+        let backup = Arc::new(backup.with_context(|| format!("cannot open {place}"))?);
+        ensure!(
+            backup.saved().position >= self.finished,
+            "{place} has lost writes that were backed up there: use a new folder"
+        );
         ensure!(
             !LogId::conflict(backup.saved().hash.log, self.log),
             "{place} is from another cluster: use a new folder"
@@ -114,14 +178,15 @@ impl BackupRun<'_> {
                 let donor = self.donor(shard, before.position, &tried).await?;
                 self.pull(donor, &backup).await.with_context(|| format!("from {donor} to {place}"))
             };
-            let Err(error) = attempt.await else { return Ok(backup.saved().position) };
+            let Err(error) = attempt.await else {
+                return Ok(backup.start()..=backup.saved().position);
+            };
             if backup.saved().position > before.position {
                 advanced.set(Instant::now());
             }
             // Each copy forgets at its own pace, so all are asked.
-            if error.is::<ForgottenByDonor>()
-                && tried.get() >= copies_of(self.cluster, shard).count()
-            {
+            let has_asked_all = tried.get() >= copies_of(self.cluster, shard).count();
+            if (error.is::<ForgottenByDonor>() && has_asked_all) || error.is::<MixedAfter>() {
                 return Err(error);
             }
             match error.downcast_ref() {
@@ -165,7 +230,24 @@ impl BackupRun<'_> {
         }
     }
 
-    async fn pull(&self, donor: Peer, backup: &Arc<dyn Store>) -> Result<()> {
+    /// The donor has taken its checkpoint by now, so no loss can come between this and that.
+    async fn require_in_log(&self, backup: &ShardWriter) -> Result<()> {
+        let points = backup.points();
+        let first_lost = async |points| {
+            let lost = first_lost(self.cluster, self.log, points).await;
+            lost.context(
+                "cannot tell whether the cluster still has the backup's writes: run this again, or \
+                 use a new folder",
+            )
+        };
+        let Some(lost) = first_lost(&points).await? else { return Ok(()) };
+        match first_lost(&points[points.len() - 1..]).await? {
+            Some(_) => bail!(StoreError::Diverged),
+            None => bail!(MixedAfter(lost.position)),
+        }
+    }
+
+    async fn pull(&self, donor: Peer, backup: &Arc<ShardWriter>) -> Result<()> {
         let from = ArchiveCopy { cluster: self.cluster.id(), peer: donor };
         let request = PullRequest { from, after: backup.saved().position };
         let server = host_of(self.cluster, donor)?;
@@ -177,8 +259,14 @@ impl BackupRun<'_> {
                 continue;
             };
             let (store, bytes, chunk) = (Arc::clone(backup), data.len(), header.with(data));
-            ensure!(!replaces_history(&chunk), ForgottenByDonor);
-            spawn_blocking(move || store.restore(&chunk)).await??;
+            if chunk.number == 0 {
+                match backup.continuation(&chunk)? {
+                    Continuation::Checked => {}
+                    Continuation::Unchecked => self.require_in_log(backup).await?,
+                    Continuation::Broken => bail!(ForgottenByDonor),
+                }
+            }
+            spawn_blocking(move || store.take(&chunk)).await??;
             (self.progress)(bytes);
             if header.last {
                 ensure!(backup.saved().position >= self.target, "it has gone back meanwhile");

@@ -6,14 +6,15 @@
 //!
 //! Each step is chosen from the cluster's status, so a restore that was interrupted can be run again.
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, ensure};
 use futures_util::future::join_all;
-use meridian_model::{Cluster, Peer, Position, Restore, RestoredHistory, Shard, StoreKind};
+use meridian_model::{Cluster, Date, Peer, Position, Restore, RestoredHistory, Shard, StoreKind};
 use meridian_protocol::status::{Status, StoreActivity, StoreStatus};
-use meridian_protocol::{AdminCommand, RegionHealth};
+use meridian_protocol::{AdminCommand, RegionHealth, Trouble};
 use meridian_server::backups::{
     ArchiveCopy, ChunkHeader, STAGE_BYTES, STAGE_PATH, StageHeader, frame,
 };
@@ -24,57 +25,106 @@ use serde_json::json;
 use tokio::sync::mpsc;
 use tokio::task::spawn_blocking;
 
-use crate::archives::{copies_of, for_shards, host_of};
+use crate::archives::{copies_of, for_shards, host_of, latest};
 use crate::http::{self, AdminConnection};
 use crate::{ClusterStatus, POLL, send_command, wait_for};
 
 const OPEN_TIMEOUT: Duration = Duration::from_secs(15);
 const REQUEST_TIMEOUT: Duration = Duration::from_secs(60);
+/// How often it says what it waits for, and the least that it waits for a spare copy to advance.
+const PATIENCE: Duration = Duration::from_secs(30);
 
-#[derive(Clone, Copy)]
 pub enum RestoreProgress {
     /// So many more bytes have reached the cluster.
     Sent(usize),
     /// So many of the stores have saved the restored state.
     Built { stores: usize, of: usize },
+    /// A sentence for the operator.
+    Note(String),
 }
 
-/// Returns once every store on a node that answers has saved the history, and each shard has one.
+type Progress<'a> = &'a (dyn Fn(RestoreProgress) + Sync);
+
+/// Returns once each shard has a copy that has saved the history, and no other is advancing.
 pub async fn restore(
     cluster: &Arc<Cluster>,
     backup: &Arc<Backup>,
     history: RestoredHistory,
-    progress: &(dyn Fn(RestoreProgress) + Sync),
+    progress: Progress<'_>,
 ) -> Result<Restore> {
+    let date = backup.date_of(history.through)?;
+    let polled = until_open(cluster, date).await?;
+    let (cluster, earlier) = (&polled.cluster, logged(&polled, history)?);
+    cluster.editions().enforce()?;
     let stage = async |shard| stage(cluster, backup, (history, shard), progress).await;
-    let restore = match logged(&until_open(cluster, backup).await?, history)? {
+    let restore = match earlier {
         Some(restore) => restore,
+        None if history.through == Position::ZERO => {
+            return Ok(Restore { history, at: Position::ZERO });
+        }
         None => {
             for_shards(cluster.shards(StoreKind::Archive), &stage).await?;
-            begin_log(cluster, backup, history).await?
+            begin_log(cluster, backup, (history, date)).await?
         }
     };
+    until_built(cluster, restore, stage, progress).await?;
+    ensure!(
+        earlier.is_none() || latest(cluster).await?.position == restore.at,
+        "this cluster is not empty: it was restored through position {} before, and has taken \
+         requests since, which are still in effect. To go back again, restore into a new one",
+        history.through
+    );
+    Ok(restore)
+}
+
+/// Waits for a region that is open, and whose log has reached `date`.
+async fn until_open(cluster: &Arc<Cluster>, date: Option<Date>) -> Result<ClusterStatus> {
+    let is_open = |polled: &ClusterStatus| {
+        let gateway = polled.newest_gateway().map(|(_, gateway)| gateway);
+        gateway.is_some_and(|it| {
+            it.health == RegionHealth::Open && it.date >= date.or(Some(Date::ZERO))
+        })
+    };
+    let polled = wait_for(cluster, OPEN_TIMEOUT, is_open).await;
+    polled
+        .context("the cluster must be founded and running, with clocks that are past the backup's")
+}
+
+async fn until_built(
+    cluster: &Arc<Cluster>,
+    restore: Restore,
+    stage: impl AsyncFn(Shard) -> Result<()>,
+    progress: Progress<'_>,
+) -> Result<()> {
+    let (began, mut furthest) = (Instant::now(), BTreeMap::new());
+    let (mut advanced, mut said) = (began, (began, String::new()));
     loop {
         let polled = ClusterStatus::take(cluster).await;
-        if is_built(&polled, restore, progress) {
-            return Ok(restore);
+        let (unbuilt, is_needed) = unbuilt(&polled, restore, progress);
+        if unbuilt.is_empty() {
+            return Ok(());
+        }
+        for (peer, status) in polled.roles() {
+            let (known, position) = (furthest.entry(peer).or_default(), status.position());
+            if is_needed || *known < position.min(restore.at) {
+                (advanced, *known) = (Instant::now(), position.max(*known));
+            }
+        }
+        // A copy that is being seeded shows no progress, so it gets as long again as the others took.
+        if !is_needed && advanced.elapsed() > PATIENCE.max(advanced - began) {
+            progress(RestoreProgress::Note(format!(
+                "warning: every shard has the data, but not in every copy: {unbuilt}"
+            )));
+            return Ok(());
+        } else if said.0.elapsed() > PATIENCE && said.1 != unbuilt {
+            progress(RestoreProgress::Note(format!("waiting: {unbuilt}")));
+            said = (Instant::now(), unbuilt);
         }
         ask_to_save(&polled, restore.at).await;
         let shards = cluster.shards(StoreKind::Archive);
         for_shards(shards.filter(|shard| is_unstaged(&polled, *shard)), &stage).await?;
         tokio::time::sleep(4 * POLL).await;
     }
-}
-
-/// Time must not run backwards from the history to the new log.
-async fn until_open(cluster: &Arc<Cluster>, backup: &Backup) -> Result<ClusterStatus> {
-    let is_open = |polled: &ClusterStatus| {
-        let gateway = polled.newest_gateway().map(|(_, gateway)| gateway);
-        gateway.is_some_and(|it| it.health == RegionHealth::Open && it.date > backup.summary.time)
-    };
-    let polled = wait_for(cluster, OPEN_TIMEOUT, is_open).await;
-    polled
-        .context("the cluster must be founded and running, with clocks that are past the backup's")
 }
 
 /// The entry of an earlier run. It is an error if the log has begun with anything else.
@@ -91,9 +141,9 @@ fn logged(polled: &ClusterStatus, history: RestoredHistory) -> Result<Option<Res
 async fn begin_log(
     cluster: &Arc<Cluster>,
     backup: &Backup,
-    history: RestoredHistory,
+    (history, date): (RestoredHistory, Option<Date>),
 ) -> Result<Restore> {
-    let polled = until_open(cluster, backup).await?;
+    let polled = until_open(cluster, date).await?;
     if let Some(restore) = logged(&polled, history)? {
         return Ok(restore);
     }
@@ -109,7 +159,7 @@ async fn stage(
     cluster: &Arc<Cluster>,
     backup: &Arc<Backup>,
     (history, shard): (RestoredHistory, Shard),
-    progress: &(dyn Fn(RestoreProgress) + Sync),
+    progress: Progress<'_>,
 ) -> Result<()> {
     let wanted = (cluster.shard_buckets(StoreKind::Archive, shard), history.through);
     let (backup, (sender, mut chunks)) = (Arc::clone(backup), mpsc::channel::<Chunk>(1));
@@ -158,21 +208,33 @@ async fn ask_to_save(polled: &ClusterStatus, at: Position) {
     join_all(Vec::from_iter(commands)).await;
 }
 
-fn is_built(polled: &ClusterStatus, restore: Restore, progress: &dyn Fn(RestoreProgress)) -> bool {
-    let is_done = |status: &Status| match status {
-        Status::Store(store) => store.saved.position >= restore.at && status.trouble().is_none(),
-        Status::Gateway(gateway) => gateway.restore.is_some(),
-        Status::Hub(_) | Status::Stripe(_) => true,
+/// Names the roles that lack the history, and says whether some shard has no copy that is built.
+/// Other roles on nodes that do not answer are left out.
+fn unbuilt(polled: &ClusterStatus, restore: Restore, progress: Progress<'_>) -> (String, bool) {
+    let (cluster, statuses) = (&polled.cluster, BTreeMap::from_iter(polled.roles()));
+    let is_built = |peer: &Peer| match statuses.get(peer) {
+        Some(it @ Status::Store(store)) => {
+            store.saved.position >= restore.at && it.trouble().is_none()
+        }
+        Some(Status::Gateway(gateway)) => gateway.restore.is_some(),
+        _ => false,
     };
-    let is_store = |peer: &Peer| matches!(peer, Peer::Store { .. });
-    let done = polled.roles().filter(|(_, status)| is_done(status)).map(|(peer, _)| peer);
-    let built = Vec::from_iter(done.filter(is_store));
-    let mut stores = polled.cluster.peers().filter(is_store);
-    progress(RestoreProgress::Built { stores: built.len(), of: stores.clone().count() });
-    let mut reached = polled.nodes.iter().flatten().flat_map(|node| &node.roles);
-    reached.all(|role| role.status.as_ref().is_some_and(is_done))
-        && stores.all(|store| {
-            let mut copies = polled.cluster.siblings(store).into_iter().chain([store]);
-            copies.any(|copy| built.contains(&copy))
-        })
+    let stores = cluster.peers().filter(|peer| matches!(peer, Peer::Store { .. }));
+    let gateways = cluster.peers().filter(|peer| matches!(peer, Peer::Gateway { .. }));
+    let (built, of) = (stores.clone().filter(is_built).count(), stores.clone().count());
+    progress(RestoreProgress::Built { stores: built, of });
+    let (mut sentences, mut is_needed) = (Vec::new(), false);
+    for peer in stores.chain(gateways).filter(|peer| !is_built(peer)) {
+        let is_store = matches!(peer, Peer::Store { .. });
+        let is_spare = !is_store || cluster.siblings(peer).iter().any(is_built);
+        let trouble = statuses.get(&peer).map_or(Some(Trouble::Stuck), |status| status.trouble());
+        let role = polled.describe(peer);
+        is_needed |= !is_spare;
+        if cluster.host(peer).is_some_and(|node| polled.nodes[node].is_ok()) {
+            sentences.push(format!("{role} {}", trouble.unwrap_or(Trouble::Lagging)));
+        } else if !is_spare {
+            sentences.push(format!("{role} does not answer"));
+        }
+    }
+    (sentences.join("; "), is_needed)
 }

@@ -30,7 +30,6 @@ pub(crate) async fn run(context: &GlobalArgs, args: BackupArgs) -> Result<Exit> 
         return check(context, &Location::parse(&args.check.expect("one of them is required"))?);
     };
     let (location, cluster) = (Location::parse(&to)?, Arc::new(context.load_cluster()?));
-    cluster.editions().enforce()?;
     let region = args.region.map(|name| cluster.region_named(&name).ok_or(name)).transpose();
     let region = match region {
         Ok(region) => region,

@@ -13,7 +13,7 @@ use serde_json::json;
 use crate::attributes::AttributeArgs;
 use crate::backup::byte_counter;
 use crate::context::{Exit, GlobalArgs, block_on};
-use crate::start;
+use crate::{output, start};
 
 #[derive(clap::Args)]
 #[command(after_help = "If it is interrupted, run it again. See docs/operations/backups.md.")]
@@ -66,6 +66,7 @@ fn fill(cluster: &Arc<Cluster>, backup: &Arc<Backup>, history: RestoredHistory) 
         RestoreProgress::Built { stores, of } => {
             bar.set_message(format!("{stores} of {of} stores are built"));
         }
+        RestoreProgress::Note(text) => bar.suspend(|| output::note(text)),
     };
     let restore = block_on(meridian_admin::restore(cluster, backup, history, &progress));
     bar.finish_and_clear();

@@ -47,6 +47,11 @@ impl Timeline {
         Position(Self::tick_at(now) * TICK_POSITIONS)
     }
 
+    /// The last position before this one that can be a timeline's floor.
+    pub fn floor_under(position: Position) -> Position {
+        Position(position.0.saturating_sub(1) / TICK_POSITIONS * TICK_POSITIONS)
+    }
+
     /// 0 for a date that cannot be trusted.
     fn tick_at(now: Date) -> u64 {
         let tick = (now - FIRST_DATE).as_millis() as u64;

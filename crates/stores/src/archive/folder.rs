@@ -161,7 +161,11 @@ impl BlobStore for LocalBlobStore {
     fn list(&self, folder: &str) -> Result<BTreeMap<String, u64>> {
         let size = |name: &str| self.volume.open(&self.root.join(name))?.bytes();
         let files = self.names(folder)?.into_iter().filter(|name| !name.ends_with(TEMPORARY));
-        files.map(|name| Ok((name.clone(), size(&name)?))).collect()
+        let sized = files.filter_map(|name| match size(&name) {
+            Err(error) if error.kind() == io::ErrorKind::NotFound => None,
+            size => Some(size.map(|size| (name, size))),
+        });
+        Ok(sized.collect::<io::Result<_>>()?)
     }
 
     fn delete(&self, path: &str) -> Result<()> {

@@ -25,7 +25,7 @@ use anyhow::{Context, Result, ensure};
 use bytes::Bytes;
 use object_store::aws::AmazonS3Builder;
 use object_store::path::Path;
-use object_store::{ObjectStore, ObjectStoreExt, PutPayload, RetryConfig};
+use object_store::{ObjectStore, ObjectStoreExt, PutMode, PutPayload, RetryConfig, UpdateVersion};
 use tokio::runtime::{Builder, Runtime};
 
 use self::blob_store::S3BlobStore;
@@ -105,22 +105,46 @@ impl S3Folder {
     }
 
     pub(crate) fn read(&self, name: &str) -> Result<Option<Bytes>, StoreError> {
-        let path = self.path.clone().join(name);
-        match wait(async { self.server.get(&path).await?.bytes().await }) {
-            Err(object_store::Error::NotFound { .. }) => Ok(None),
-            bytes => bytes.map(Some).map_err(unreachable),
-        }
+        Ok(self.read_with_version(name)?.map(|(_, bytes)| bytes))
+    }
+
+    fn read_with_version(&self, name: &str) -> Result<Option<(UpdateVersion, Bytes)>, StoreError> {
+        let found = match wait(self.server.get(&self.path.clone().join(name))) {
+            Err(object_store::Error::NotFound { .. }) => return Ok(None),
+            found => found.map_err(unreachable)?,
+        };
+        let (e_tag, version) = (found.meta.e_tag.clone(), found.meta.version.clone());
+        Ok(Some((UpdateVersion { e_tag, version }, wait(found.bytes()).map_err(unreachable)?)))
     }
 
     /// Writes a small file beside those of the generation that was opened here.
     pub fn write_beside(&self, name: &str, bytes: Vec<u8>) -> Result<(), StoreError> {
         let generation = lock(&self.opened).expect("the copy is open");
-        self.join(&generation.to_string()).write(name, bytes)
+        let path = self.join(&generation.to_string()).path.join(name);
+        wait(self.server.put(&path, bytes.into())).map(drop).map_err(unreachable)
     }
 
-    pub(crate) fn write(&self, name: &str, bytes: Vec<u8>) -> Result<(), StoreError> {
-        let path = self.path.clone().join(name);
-        wait(self.server.put(&path, bytes.into())).map(drop).map_err(unreachable)
+    /// Replaces a small file with what `change` makes of it, by compare-and-swap, and returns that. So
+    /// a put that lands late, or a slower writer's, undoes nothing.
+    pub(crate) fn update(
+        &self,
+        name: &str,
+        change: impl Fn(Option<Bytes>) -> Result<Bytes>,
+    ) -> Result<Bytes> {
+        let (path, mut retries) = (self.path.clone().join(name), 0..RETRIES);
+        loop {
+            let (version, old) = self.read_with_version(name)?.unzip();
+            let new = change(old.clone())?;
+            if old.as_ref() == Some(&new) {
+                return Ok(new);
+            }
+            let mode = version.map_or(PutMode::Create, PutMode::Update);
+            // The library does not repeat a conditional put that has timed out.
+            match wait(self.server.put_opts(&path, new.clone().into(), mode.into())) {
+                Err(_) if retries.next().is_some() => {}
+                put => return Ok(put.map(|_| new).map_err(unreachable)?),
+            }
+        }
     }
 
     /// Gives up the generation that was opened here, without deleting anything, and returns its

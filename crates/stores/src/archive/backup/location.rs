@@ -8,9 +8,9 @@ use anyhow::{Result, ensure};
 use bytes::Bytes;
 use meridian_storage::volume::{FileSystem, Volume};
 
-use crate::archive::LocalBlobStore;
+use crate::archive::{Archive, LocalBlobStore};
 use crate::s3::S3Folder;
-use crate::{BlobStore, Medium, Store, StoreSpec};
+use crate::{BlobStore, Medium, StoreSpec};
 
 #[derive(Clone)]
 pub enum Location {
@@ -42,10 +42,10 @@ impl Location {
     }
 
     /// Opens the archive that is kept here, or an empty one, to add to it.
-    pub fn open_archive(&self, spec: &StoreSpec) -> crate::Result<Arc<dyn Store>> {
+    pub(super) fn open_archive(&self, spec: &StoreSpec) -> crate::Result<Archive> {
         match self {
-            Self::Folder(path) => crate::open(spec, Medium::Folder(path)),
-            Self::S3(folder) => crate::open_archive(spec, folder.claim()?),
+            Self::Folder(path) => Archive::open(spec, Medium::Folder(path)),
+            Self::S3(folder) => Archive::on(folder.claim()?, spec),
         }
     }
 
@@ -66,14 +66,21 @@ impl Location {
         })
     }
 
-    /// Replaces a small file, atomically and durably.
-    pub(super) fn write(&self, name: &str, bytes: Vec<u8>) -> Result<()> {
+    /// Replaces a small file with what `change` makes of it, atomically and durably, and returns that.
+    /// The caller must hold a local folder's lock.
+    pub(super) fn update(
+        &self,
+        name: &str,
+        change: impl Fn(Option<Bytes>) -> Result<Bytes>,
+    ) -> Result<Bytes> {
         match self {
             Self::Folder(path) => {
+                let bytes = change(self.read(name)?)?;
                 FileSystem.replace(&path.join(name), &bytes)?;
-                Ok(FileSystem.sync_ancestors(path)?)
+                FileSystem.sync_ancestors(path)?;
+                Ok(bytes)
             }
-            Self::S3(folder) => Ok(folder.write(name, bytes)?),
+            Self::S3(folder) => folder.update(name, change),
         }
     }
 }

@@ -7,7 +7,7 @@
 use anyhow::Result;
 use bytes::Bytes;
 use itertools::Itertools;
-use meridian_model::{Buckets, LogTime, Position, Write};
+use meridian_model::{Buckets, Date, LogTime, Position, Write};
 use meridian_protocol::records::Watermark;
 
 use super::{Backup, SavedShard};
@@ -44,14 +44,16 @@ impl Backup {
         while sent < through {
             sent = out.send_object_after(sent)?;
         }
-        let mut dated = Position::ZERO;
-        while dated < through {
-            let marks = self.next_dates(dated, through)?;
-            let Some(&(_, last)) = marks.last() else { break };
+        let mut latest = Date::ZERO;
+        self.visit_marks(through, |mut marks| {
+            // Times fell where release 0.2.0 restored into a cluster whose clocks were slow.
+            for (date, position) in &mut marks {
+                latest = latest.max(*date);
+                (*date, *position) = (latest, through.min(*position));
+            }
             let mut pieces = marks.chunks(tuning.chunk_bytes.div_ceil(size_of_val(&marks[0])));
-            pieces.try_for_each(|piece| out.send(&ChunkBody::Dates(piece.into())))?;
-            dated = last;
-        }
+            pieces.try_for_each(|piece| out.send(&ChunkBody::Dates(piece.into())))
+        })?;
         out.send(&ChunkBody::End(mark(through), LogTime::ZERO))
     }
 }

@@ -1,14 +1,63 @@
-//! `backup.json`, whose presence makes a backup complete.
+//! `source.json`, which begins a backup, and `backup.json`, whose presence makes it complete.
 
 use anyhow::{Context, Result, ensure};
+use bytes::Bytes;
 use meridian_model::{Attributes, ClusterId, Date, LogId, Position};
 use serde::{Deserialize, Serialize};
 use serde_json::value::RawValue;
 
 use super::Location;
+use crate::MANIFEST;
 use crate::archive::FORMAT;
 
 const FILE: &str = "backup.json";
+const SOURCE_FILE: &str = "source.json";
+
+/// What all the runs into one folder have in common.
+#[derive(Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+pub struct BackupSource {
+    pub cluster: ClusterId,
+    pub log: Option<LogId>,
+    pub shards: u16,
+}
+
+impl BackupSource {
+    /// Gives `location` to this source, before any shard is written there. It is an error if another has
+    /// it. Returns the summary of the last run that finished.
+    pub fn begin(self, location: &Location) -> Result<Option<BackupSummary>> {
+        let last = BackupSummary::read(location)?;
+        let owner = match &last {
+            Some(last) => last.source(),
+            None => self.propose(location).with_context(|| location.to_string())?,
+        };
+        self.require(owner, location).map(|()| last)
+    }
+
+    /// Returns the source that came first.
+    fn propose(self, location: &Location) -> Result<Self> {
+        let first = location.update(SOURCE_FILE, |first| {
+            if let Some(first) = first {
+                return Ok(first);
+            }
+            for nth in 0..self.shards {
+                ensure!(
+                    location.shard(nth).read(MANIFEST)?.is_none(),
+                    "it holds an unfinished backup, which may be of other shards: use a new folder"
+                );
+            }
+            Ok(serde_json::to_vec(&self)?.into())
+        })?;
+        serde_json::from_slice(&first).context(SOURCE_FILE)
+    }
+
+    fn require(self, owner: Self, location: &Location) -> Result<()> {
+        ensure!(
+            owner == self,
+            "{location} holds a backup of another cluster, or of other shards: use a new folder"
+        );
+        Ok(())
+    }
+}
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct BackupSummary {
@@ -21,6 +70,9 @@ pub struct BackupSummary {
     pub shards: u16,
     /// For a restore that makes its own cluster.
     pub attributes: Attributes,
+    /// The cluster lost the write at this position, and release 0.2.0 went on adding to the backup.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub mixed_after: Option<Position>,
 }
 
 /// The checksum is of the summary's text, so that the summary can gain fields.
@@ -51,11 +103,27 @@ impl BackupSummary {
         Ok(summary)
     }
 
-    pub fn write(&self, location: &Location) -> Result<()> {
+    fn source(&self) -> BackupSource {
+        BackupSource { cluster: self.cluster, log: self.log, shards: self.shards }
+    }
+
+    /// Never sets a backup back. Returns the summary that is there afterwards.
+    pub fn write(&self, location: &Location) -> Result<Self> {
+        let written = location.update(FILE, |json| {
+            let Some(json) = json else { return self.encode() };
+            let old = Self::parse(&json)?;
+            self.source().require(old.source(), location)?;
+            let mixed_after = old.mixed_after.into_iter().chain(self.mixed_after).min();
+            let later = std::cmp::max_by_key(&old, self, |it| (it.position, it.time));
+            Self { mixed_after, ..later.clone() }.encode()
+        });
+        Self::parse(&written.with_context(|| format!("cannot write {location}/{FILE}"))?)
+    }
+
+    fn encode(&self) -> Result<Bytes> {
         let (format, backup) = (FORMAT.version(), serde_json::value::to_raw_value(self)?);
         let file = SummaryFile { format, crc32c: checksum(format, &backup), backup };
-        let written = location.write(FILE, serde_json::to_vec(&file)?);
-        written.with_context(|| format!("cannot write {location}/{FILE}"))
+        Ok(serde_json::to_vec(&file)?.into())
     }
 }
 

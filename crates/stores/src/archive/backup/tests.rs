@@ -2,7 +2,9 @@
 
 use std::collections::BTreeMap;
 use std::fs;
+use std::ops::RangeInclusive;
 use std::path::{Path, PathBuf};
+use std::sync::Arc;
 
 use meridian_model::query::{Query, QueryAnswer};
 use meridian_model::{Attributes, ClusterId, FoldNumber, Restore, StoreKind, ValueRef, Write};
@@ -47,7 +49,7 @@ fn write_backup(folder: &Path, shards: u16, folds: u64) -> Vec<Arc<dyn Store>> {
     let imported = BTreeMap::from_iter(imported.map(|write| (write.entity, write.changes)));
     let write = |shard| {
         let spec = spec(shard, shards);
-        let store = location.shard(shard).open_archive(&spec).unwrap();
+        let store: Arc<dyn Store> = Arc::new(location.shard(shard).open_archive(&spec).unwrap());
         store.import(&imported, &0.into()).unwrap();
         for number in 1..=folds {
             let batch = fold(number, store.applied().position, spec.buckets);
@@ -61,7 +63,8 @@ fn write_backup(folder: &Path, shards: u16, folds: u64) -> Vec<Arc<dyn Store>> {
     let stores = Vec::from_iter((0..shards).map(write));
     let (position, time) = (stores[0].saved().position, Some(Date::from_micros(10 * folds)));
     let (cluster, attributes) = (ClusterId(1), Attributes::freight());
-    let summary = BackupSummary { cluster, log: None, position, time, shards, attributes };
+    let summary =
+        BackupSummary { cluster, log: None, position, time, shards, attributes, mixed_after: None };
     summary.write(&location).unwrap();
     stores
 }
@@ -179,4 +182,99 @@ fn shards_that_have_changed_places_are_refused() {
         fs::rename(folder.path().join(from), folder.path().join(to)).unwrap();
     }
     assert!(open(folder.path()).is_err());
+}
+
+fn extend(store: &dyn Store, folds: RangeInclusive<u64>, buckets: Buckets) {
+    for number in folds {
+        store
+            .apply(FoldNumber(number), &[fold(number, store.applied().position, buckets)])
+            .unwrap();
+        store.save().unwrap();
+    }
+}
+
+fn restore_of(backup: &Backup, through: Position) -> Restore {
+    Restore::new(backup.history(through).unwrap(), backup.last_known(), Date::ZERO)
+}
+
+#[test]
+fn a_backup_is_checked_and_restored_while_a_later_run_merges_its_files() {
+    let folder = tempfile::tempdir().unwrap();
+    let old = write_backup(folder.path(), 1, 3);
+    let (backup, mut later_run) = (open(folder.path()).unwrap(), Some(4..=20));
+    let extend_once =
+        |_| later_run.take().into_iter().for_each(|it| extend(&*old[0], it, Buckets::ALL));
+    backup.check(extend_once).unwrap();
+    let restore = restore_of(&backup, Position(3_040));
+    let new = [restored(&backup, restore, &spec(0, 1))];
+    assert_eq!(histories(&new, restore.at), histories(&old, Position(3_040)));
+}
+
+/// Puts another summary in place of the backup's.
+fn rewrite_summary(folder: &Path, change: impl FnOnce(BackupSummary) -> BackupSummary) {
+    let location = Location::Folder(folder.into());
+    let summary = change(BackupSummary::read(&location).unwrap().unwrap());
+    fs::remove_file(folder.join("backup.json")).unwrap();
+    summary.write(&location).unwrap();
+}
+
+#[test]
+fn a_summary_with_no_time_takes_one_from_the_last_entry() {
+    let folder = tempfile::tempdir().unwrap();
+    write_backup(folder.path(), 1, 3);
+    rewrite_summary(folder.path(), |summary| BackupSummary { time: None, ..summary });
+    let backup = open(folder.path()).unwrap();
+    let at = |micros| backup.position_at(Date::from_micros(micros)).ok().map(|it| it.0);
+    assert_eq!([10, 29, 30].map(at), [Some(1_040), Some(2_040), None]);
+}
+
+#[test]
+fn a_history_whose_times_fall_is_copied_and_restored() {
+    let folder = tempfile::tempdir().unwrap();
+    let old = write_backup(folder.path(), 1, 3);
+    let [fourth, mut fifth] = [4, 5].map(|it| fold(it, Position(1_000 * it - 960), Buckets::ALL));
+    fifth.date = Some(Date::from_micros(5));
+    old[0].apply(FoldNumber(4), &[fourth, fifth]).unwrap();
+    old[0].save().unwrap();
+    let copy = crate::open(&spec(0, 1), Medium::Memory(&MemoryDisk::default())).unwrap();
+    common::restore(&*copy, &mut *old[0].checkpoint().unwrap().unwrap());
+    let position = copy.saved().position;
+    rewrite_summary(folder.path(), |summary| BackupSummary { position, ..summary });
+    let backup = open(folder.path()).unwrap();
+    let new = [restored(&backup, restore_of(&backup, position), &spec(0, 1))];
+    assert_eq!(histories(&new, position), histories(&old, position));
+}
+
+#[test]
+fn a_backup_that_was_finished_with_other_shards_is_refused() {
+    for (from, to) in [(2, 1), (1, 2), (3, 2), (2, 3)] {
+        let folder = tempfile::tempdir().unwrap();
+        write_backup(folder.path(), from, 2);
+        let whole = tempfile::tempdir_in(folder.path()).unwrap();
+        write_backup(whole.path(), to, 2);
+        for name in (from..to).map(|nth| format!("shard-{nth}")) {
+            fs::rename(whole.path().join(&name), folder.path().join(name)).unwrap();
+        }
+        rewrite_summary(folder.path(), |summary| BackupSummary { shards: to, ..summary });
+        assert!(open(folder.path()).is_err(), "{from} to {to}");
+    }
+}
+
+#[test]
+fn a_shard_that_is_only_left_over_spoils_nothing() {
+    let folder = tempfile::tempdir().unwrap();
+    write_backup(folder.path(), 1, 2);
+    Location::Folder(folder.path().into()).shard(1).open_archive(&spec(1, 2)).unwrap();
+    open(folder.path()).unwrap().check(drop).unwrap();
+}
+
+#[test]
+fn a_backup_that_mixes_two_histories_restores_only_the_first() {
+    let folder = tempfile::tempdir().unwrap();
+    write_backup(folder.path(), 1, 3);
+    let mixed_after = Some(Position(2_040));
+    rewrite_summary(folder.path(), |summary| BackupSummary { mixed_after, ..summary });
+    let backup = open(folder.path()).unwrap();
+    assert!(backup.check(drop).is_err());
+    assert_eq!([2_040, 2_041].map(|it| backup.history(Position(it)).is_ok()), [true, false]);
 }

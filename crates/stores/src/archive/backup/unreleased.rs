@@ -91,8 +91,15 @@ pub(super) fn open(location: &Location) -> Result<Option<Backup>> {
         "the archives in {location} end at different positions: run their cluster for a minute with \
          no writes, stop it, and copy them again"
     );
-    let summary =
-        BackupSummary { cluster, log: None, position, time: None, shards: count, attributes };
+    let summary = BackupSummary {
+        cluster,
+        log: None,
+        position,
+        time: None,
+        shards: count,
+        attributes,
+        mixed_after: None,
+    };
     Ok(Some(Backup { summary, shards }))
 }
 

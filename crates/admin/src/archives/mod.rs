@@ -1,7 +1,10 @@
 //! What a backup and a restore share: the stores' statuses, and work on a few shards at a time.
 
+mod latest;
+
 use anyhow::{Context, Result};
 use futures_util::{StreamExt, TryStreamExt, stream};
+pub(crate) use latest::{first_lost, latest};
 use meridian_model::{Cluster, Peer, Shard, StoreKind};
 use meridian_protocol::status::{GatewayStatus, Status, StoreStatus};
 

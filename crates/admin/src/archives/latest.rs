@@ -1,0 +1,111 @@
+//! Asks the log itself where it ends, and which points it has.
+//!
+//! A status says only how far one node has come. A `latest` read is ordered by a quorum of regions, so
+//! its answer covers every global ack from before it.
+
+use std::time::{Duration, Instant};
+
+use anyhow::{Context, Result, ensure};
+use futures_util::future::select_ok;
+use meridian_model::{Bookmark, Cluster, LogId, LogPoint, Position};
+use serde::Deserialize;
+use serde_json::{Value, json};
+
+use super::host_of;
+use crate::http::{self, HttpEndpoint};
+
+/// Enough for an election, or for a node that has just started.
+const PATIENCE: Duration = Duration::from_secs(20);
+const RETRY_PAUSE: Duration = Duration::from_millis(250);
+const ANY_KEY: &str = "backup";
+
+#[derive(Deserialize)]
+struct Answer {
+    position: Position,
+    bookmark: String,
+}
+
+/// The end of the log, at some moment during the call.
+pub(crate) async fn latest(cluster: &Cluster) -> Result<Bookmark> {
+    through_any_gateway(cluster, async |gateway| end_of_log(cluster, gateway).await).await
+}
+
+/// The first of these points that `log` does not have.
+pub(crate) async fn first_lost(
+    cluster: &Cluster,
+    log: Option<LogId>,
+    points: &[LogPoint],
+) -> Result<Option<LogPoint>> {
+    let find = async |gateway: HttpEndpoint<'_>| {
+        // A gateway of any other log would refuse the points too.
+        let end = end_of_log(cluster, gateway).await?;
+        ensure!(end.log == log, "the cluster has been founded again");
+        let has = async |points: &[LogPoint]| {
+            let bookmark = Bookmark {
+                log,
+                points: points.into(),
+                ..Bookmark::at(end.cluster, Position::ZERO)
+            };
+            anyhow::Ok(bookmark.is_plausible() && read(gateway, Some(bookmark)).await?.is_some())
+        };
+        let mut unchecked = vec![points];
+        while let Some(points) = unchecked.pop() {
+            match points.split_at(points.len() / 2) {
+                _ if has(points).await? => {}
+                ([], lost) => return Ok(lost.first().copied()),
+                (earlier, later) => unchecked.extend([later, earlier]),
+            }
+        }
+        Ok(None)
+    };
+    through_any_gateway(cluster, find).await
+}
+
+async fn through_any_gateway<T>(
+    cluster: &Cluster,
+    ask: impl AsyncFn(HttpEndpoint<'_>) -> Result<T>,
+) -> Result<T> {
+    let began = Instant::now();
+    let persist = async |peer| loop {
+        match ask(host_of(cluster, peer)?).await {
+            Err(_) if began.elapsed() < PATIENCE => tokio::time::sleep(RETRY_PAUSE).await,
+            answer => return answer.with_context(|| peer.to_string()),
+        }
+    };
+    let gateways = cluster.regions().flat_map(|region| cluster.gateways(region));
+    let asks = Vec::from_iter(gateways.map(|peer| Box::pin(persist(peer))));
+    ensure!(!asks.is_empty(), "the cluster has no gateway");
+    Ok(select_ok(asks).await.context("no gateway can confirm where the log ends")?.0)
+}
+
+async fn end_of_log(cluster: &Cluster, gateway: HttpEndpoint<'_>) -> Result<Bookmark> {
+    let Answer { position, bookmark } = read(gateway, None).await?.context("it refuses a read")?;
+    let bookmark: Bookmark = bookmark.parse()?;
+    ensure!(bookmark.cluster == cluster.id(), "it belongs to another cluster");
+    Ok(Bookmark { position, ..bookmark })
+}
+
+/// Has either the key-value store or the archive answer. `None` if the bookmark is invalid.
+async fn read(gateway: HttpEndpoint<'_>, bookmark: Option<Bookmark>) -> Result<Option<Answer>> {
+    let call = async |path, mut body: Value| {
+        body["latest"] = true.into();
+        if let Some(bookmark) = &bookmark {
+            body["bookmark"] = bookmark.to_string().into();
+        }
+        match http::request(gateway, path, Some(serde_json::to_vec(&body)?), PATIENCE).await? {
+            (200, answer) => Ok(Some(serde_json::from_slice(&answer)?)),
+            (_, error) if is_invalid(&error) => Ok(None),
+            (_, error) => Err(http::refusal(&error)),
+        }
+    };
+    let calls = [
+        Box::pin(call("/v1/read", json!({"entities": [ANY_KEY], "attributes": [ANY_KEY]}))),
+        Box::pin(call("/v1/history", json!({"entity": ANY_KEY, "limit": 1}))),
+    ];
+    Ok(select_ok(calls).await?.0)
+}
+
+fn is_invalid(error: &[u8]) -> bool {
+    let error: Value = serde_json::from_slice(error).unwrap_or_default();
+    error["error"]["code"] == "invalid"
+}

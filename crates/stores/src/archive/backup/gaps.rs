@@ -1,0 +1,70 @@
+//! Finds the positions that a backup's log skipped, or lost in an earlier restore.
+//!
+//! Nothing lists them, but they show in any backup. The date index has the last position of every
+//! fold, and the objects have every write. Between those there can only be one fold's transactions
+//! that wrote nothing, or else a leap. And a leap ends where a tick's positions begin.
+
+use std::collections::BTreeMap;
+use std::ops::Range;
+
+use anyhow::Result;
+use meridian_model::{Position, Timeline};
+
+use super::Backup;
+
+/// A fold has fewer transactions than this. A leap is longer, unless its timeline lasted under 8 ms.
+const SHORTEST_GAP: u64 = 1 << 15;
+
+/// The last position that is known to be in use, for each tick's floor.
+#[derive(Default)]
+struct UsedTicks(BTreeMap<Position, Position>);
+
+impl UsedTicks {
+    fn note(&mut self, position: Position) {
+        let last = self.0.entry(Timeline::floor_under(position)).or_default();
+        *last = position.max(*last);
+    }
+}
+
+impl Backup {
+    /// In order, as far as the fold that has `through`. Each ends at a floor, which is a position that
+    /// stands for the state before the gap.
+    pub(super) fn gaps(&self, through: Position) -> Result<Vec<Range<Position>>> {
+        let mut firsts = self.shards.iter().filter_map(|shard| shard.objects.first());
+        let start = self.start().max(Position(firsts.any(|it| it.is_imported()).into()));
+        let (mut long_folds, mut after) = (Vec::new(), start);
+        self.visit_marks(through, |marks| {
+            for (_, last) in marks {
+                if last > after + SHORTEST_GAP {
+                    long_folds.push((after, last, UsedTicks::default()));
+                }
+                after = after.max(last);
+            }
+            Ok(())
+        })?;
+        for shard in &self.shards {
+            for object in &shard.objects {
+                let first = long_folds.partition_point(|it| it.1 < object.first_position);
+                let end = long_folds.partition_point(|it| it.0 < object.last_position);
+                let Some(folds) = long_folds.get_mut(first..end).filter(|it| !it.is_empty()) else {
+                    continue;
+                };
+                shard.scan(object, |row| {
+                    let fold = folds.get_mut(folds.partition_point(|it| it.1 < row.position));
+                    if let Some((.., used)) = fold.filter(|it| it.0 < row.position) {
+                        used.note(row.position);
+                    }
+                })?;
+            }
+        }
+        let mut gaps = Vec::new();
+        for (mut after, last, mut used) in long_folds {
+            used.note(last);
+            for (floor, last) in used.0 {
+                gaps.extend((floor > after + SHORTEST_GAP).then(|| after.next()..floor));
+                after = last;
+            }
+        }
+        Ok(gaps)
+    }
+}

@@ -1,0 +1,68 @@
+//! One shard of a backup, opened to be extended.
+
+use std::collections::BTreeMap;
+
+use meridian_model::{LogPoint, Position};
+use meridian_protocol::records::Watermark;
+
+use super::Location;
+use crate::archive::Archive;
+use crate::archive::transfer::ChunkBody;
+use crate::{Chunk, Result, Store, StoreSpec, lock};
+
+pub struct ShardWriter(Archive);
+
+/// What a donor's first chunk says of the writes that the shard already has.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum Continuation {
+    /// There are none, or the chunk is taken only if the donor has the same.
+    Checked,
+    /// One side has no checksum of them, so the donor may be on another branch of the log.
+    Unchecked,
+    /// The donor has forgotten those that come next, and would replace them all.
+    Broken,
+}
+
+impl ShardWriter {
+    /// Makes an empty shard if there is none.
+    pub fn open(location: &Location, spec: &StoreSpec) -> Result<Self> {
+        location.open_archive(spec).map(Self)
+    }
+
+    pub fn saved(&self) -> Watermark {
+        self.0.saved()
+    }
+
+    /// The first position whose state it has.
+    pub fn start(&self) -> Position {
+        lock(&self.0.live).saved.forgotten.through
+    }
+
+    /// Its last write on each timeline that it names, in order, and then its end. A log that has the
+    /// end has them all, unless the shard mixes two branches.
+    pub fn points(&self) -> Vec<LogPoint> {
+        let saved = lock(&self.0.live).saved.clone();
+        let writes = saved.objects.iter().filter(|it| it.saved.0.destination().is_none());
+        let writes = writes.map(|it| it.saved.0.hash.at(it.last_position));
+        let writes = writes.filter(|it| it.position > it.timeline.floor());
+        let lasts = BTreeMap::from_iter(writes.map(|it| (it.timeline.floor(), it)));
+        // An undated timeline has no floor, to tell its writes from those of the one before.
+        let dated = lasts.range(Position(1)..).map(|(_, point)| *point);
+        dated.chain([saved.mark.destination().unwrap_or(saved.mark.point())]).collect()
+    }
+
+    pub fn continuation(&self, first: &Chunk) -> Result<Continuation> {
+        let has_checksum = !lock(&self.0.live).saved.forgotten.is_uncounted;
+        Ok(match ChunkBody::unpack(first)? {
+            ChunkBody::Begin(Some((Position::ZERO, _))) => Continuation::Checked,
+            ChunkBody::Begin(Some((_, Some(_)))) if has_checksum => Continuation::Checked,
+            ChunkBody::Begin(Some(_)) => Continuation::Unchecked,
+            _ => Continuation::Broken,
+        })
+    }
+
+    /// Takes the next chunk of a donor's checkpoint.
+    pub fn take(&self, chunk: &Chunk) -> Result<()> {
+        self.0.restore(chunk)
+    }
+}

@@ -1,0 +1,173 @@
+"""A backup that succeeds is whole and of one history, whatever happened while it was made."""
+
+# mypy: allow-untyped-defs
+
+import json
+import os
+import shutil
+import signal
+import threading
+from contextlib import contextmanager
+
+from harness import BINARY, PATIENCE, Cluster, Process, eventually
+from servers import Proxy
+from test_backup import KEYS, call, meridian, refusal
+
+PULL = "/admin/archive/pull"
+
+
+@contextmanager
+def meddled(node, meddle, folder):
+    """A cluster file by which commands reach a lone node through a proxy."""
+
+    def relay(request, forward):
+        if request.path != "/admin/configuration":
+            return meddle(request, forward)
+        status, _, body = forward()
+        return status, [], body.replace(address.encode(), proxy.address.encode())
+
+    address, file = node.url().removeprefix("http://"), folder / "meddled.toml"
+    with Proxy(address, relay) as proxy:
+        file.write_text(node.file.read_text().replace(address, proxy.address))
+        yield file
+
+
+def fill(node, size=8):
+    writes = [{"entity": key, "set": {"note": os.urandom(size).hex()}} for key in KEYS]
+    return max(call(node, "write", **write)["position"] for write in writes)
+
+
+def manifest(shard):
+    file = shard / "manifest.json"
+    return json.loads(file.read_text()) if file.exists() else {}
+
+
+def forgotten(shard):
+    return manifest(shard)["forgotten"]
+
+
+def trim(node, shard):
+    """Has a shard forget a new write, under a retention of a second. No other shard is written."""
+
+    def write_and_save():
+        written = call(node, "write", entity=key, set={"n": os.urandom(5_000).hex()})
+        shutil.rmtree(node.dir.parent / "makes-a-save", ignore_errors=True)
+        meridian("backup", "--cluster", node.file, "--to", node.dir.parent / "makes-a-save")
+        return written["position"]
+
+    key = manifest(shard)["objects"][0]["first_entity"]
+    first = write_and_save()
+    eventually("it trims", lambda: write_and_save() and forgotten(shard)["through"] >= first)
+    return first
+
+
+def test_a_backup_that_reaches_only_a_cut_off_region_saves_what_it_can_and_fails(tmp_path):
+    with Cluster.demo(tmp_path / "old", "--empty") as old, Proxy("", lambda *_: None) as nowhere:
+        kept = call(old, "write", entity=KEYS[0], set={"n": 1})["position"]
+        old.run("verify")
+        text, file = old.file.read_text(), tmp_path / "west.toml"
+        far = (node["api"] for node in old.nodes.values() if node["region"] != "west")
+        for nth, address in enumerate(far):
+            text = text.replace(f'"{address}"', f'"127.0.0.1:{"0" * nth}{nowhere.server_port}"')
+        file.write_text(text)
+        with old.fault("cut", "west"):
+            call(old, "write", entity=KEYS[0], set={"n": 2}, timeout_ms=60_000)
+            said = refusal("backup", "--cluster", file, "--to", tmp_path / "backup")
+    assert "may lack acked writes" in said
+    assert meridian("backup", "--check", tmp_path / "backup")["position"] == kept
+
+
+def test_a_first_backup_that_outlasts_the_retention_restores(tmp_path):
+    def trim_before_the_second_shard(request, forward):
+        if request.path != PULL:
+            return forward()
+        shard = json.loads(request.body)["from"]["peer"]["Store"]["shard"]
+        with in_turn:
+            if len(pulled) == 1 and shard not in pulled:
+                later.append(trim(old, old.dir / f"archive-{shard}"))
+            pulled.add(shard)
+            return forward()
+
+    in_turn, pulled, later, backup = threading.Lock(), set(), [], tmp_path / "backup"
+    with Cluster.alone(tmp_path / "old") as old, Cluster.alone(tmp_path / "new") as new:
+        old.run("reshard", "--archive", "2")
+        old.run("retention", "set", "1s")
+        fill(old)
+        with meddled(old, trim_before_the_second_shard, tmp_path) as file:
+            assert "error" not in meridian("backup", "--cluster", file, "--to", backup)
+        through = new.run("restore", "--from", backup)["restored_through"]
+        assert through >= later[0]
+        restored, expected = (call(it, "read", entities=KEYS, at=through) for it in (new, old))
+        assert restored["entities"] == expected["entities"]
+
+
+def test_an_unfinished_backup_is_not_finished_with_other_shards(tmp_path):
+    def kill_at_the_first_pull(request, forward):
+        return first.signal(signal.SIGKILL) if request.path == PULL else forward()
+
+    with Cluster.alone(tmp_path / "old") as old:
+        fill(old)
+        words = "backup", "--to", tmp_path / "backup", "--cluster"
+        with meddled(old, kill_at_the_first_pull, tmp_path) as file:
+            first = Process([BINARY, *words, file], tmp_path / "first.log")
+            with first:
+                assert first.child.wait(PATIENCE) == -signal.SIGKILL
+        old.run("reshard", "--archive", "2")
+        assert "other shards" in refusal(*words, old.file)
+        # Release 0.2.0 wrote no such file.
+        (tmp_path / "backup/source.json").unlink()
+        assert "other shards" in refusal(*words, old.file)
+
+
+def test_a_backup_that_has_lost_a_shard_is_not_extended(tmp_path):
+    with Cluster.alone(tmp_path / "old") as old:
+        fill(old)
+        old.run("backup", "--to", tmp_path / "backup")
+        shutil.rmtree(tmp_path / "backup/shard-0")
+        assert "has lost" in refusal("backup", "--to", tmp_path / "backup", "--cluster", old.file)
+
+
+def test_a_late_summary_does_not_set_a_backup_on_s3_back(s3, own, tmp_path):
+    def overtake(request, forward):
+        if request.command == "PUT" and request.path.endswith("backup.json") and not later:
+            later.append(fill(old))
+            meridian(*words, env=s3.env)
+        return forward()
+
+    url = f"s3://{s3.BUCKET}/{own}backup"
+    with Proxy(s3.url, overtake) as proxy, Cluster.alone(tmp_path) as old:
+        words = "backup", "--to", url, "--cluster", old.file
+        for _ in "the first summary", "a later one":
+            later = []
+            fill(old)
+            slow = meridian(*words, env=s3.env | {"AWS_ENDPOINT": f"http://{proxy.address}"})
+            assert [meridian("backup", "--check", url, env=s3.env)["position"]] == later
+            assert "error" not in slow
+
+
+def test_an_archive_with_no_checksum_extends_no_backup_of_a_lost_branch(tmp_path):
+    with Cluster.alone(tmp_path / "first") as first:
+        fill(first)
+        first.run("backup", "--to", tmp_path / "makes-a-save")
+        first.run("retention", "set", "1s")
+        trim(first, first.dir / "archive-0")
+        first.run("backup", "--to", tmp_path / "trimmed")
+    backup = tmp_path / "backup"
+    with Cluster.alone(tmp_path / "old") as old:
+        # The log has none of that history, so the new shards replay the trimmed archive.
+        old.run("restore", "--from", tmp_path / "trimmed")
+        old.run("reshard", "--archive", "2")
+        old.run("backup", "--to", backup)
+        assert forgotten(backup / "shard-0")["is_uncounted"]
+        old.kill()
+        shutil.copytree(old.dir, tmp_path / "earlier")
+        lost = fill(old.start())
+        old.run("backup", "--to", backup)
+        old.kill()
+        shutil.rmtree(old.dir)
+        (tmp_path / "earlier").rename(old.dir)
+        old.start()
+        for _ in range(4):
+            fill(old)
+        assert "has lost" in refusal("backup", "--cluster", old.file, "--to", backup)
+    assert meridian("backup", "--check", backup)["position"] == lost
