@@ -173,6 +173,7 @@ fn status(cluster: &Cluster, index: usize, count: u64) -> NodeStatus {
     };
     let writes = matches!(peer, Peer::Gateway { .. }).then(|| ("write".to_owned(), count));
     NodeStatus {
+        is_unconfirmed: false,
         configuration: cluster.version(),
         version: String::new(),
         editions: Default::default(),

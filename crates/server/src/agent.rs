@@ -1,6 +1,7 @@
 //! Hosts the node's [`Agent`]: gives it the roles' statuses, and performs its effects.
 
 use std::sync::Arc;
+use std::sync::atomic::Ordering;
 use std::time::Duration;
 
 use anyhow::Result;
@@ -47,6 +48,7 @@ pub(crate) async fn run(supervisor: &mut Supervisor, repair_after: Duration) -> 
             ..NodeReport::default()
         };
         agent.step(now, (&admin.cluster(), own), messages, &mut effects);
+        admin.is_confirmed.store(agent.is_confirmed(), Ordering::Release);
         publish_impasses(&admin, &agent);
         for effect in effects.drain(..) {
             match effect {

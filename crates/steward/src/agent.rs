@@ -2,7 +2,7 @@
 //!
 //! Hubs learn each configuration from the folds, and their nodes pass it on to those that they poll.
 //! A node that nobody polls, or whose hub is cut off, asks every other node in turn: all the hubs
-//! that it knows of may have moved.
+//! that it knows of may have moved. [`News`] says which configurations it takes up.
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -15,12 +15,14 @@ use meridian_protocol::{AdminCommand, BootId};
 use serde::{Deserialize, Serialize};
 
 use crate::census::Census;
+use crate::confirmation::{Attestation, Confirmation};
 use crate::moves::Situation;
+use crate::news::News;
 use crate::steward::Steward;
 use crate::{Impasse, LINGER, NodeReport};
 
 const POLL: Duration = Duration::from_secs(1);
-/// While a role of the region is moving, or being built.
+/// While a role of the region is moving or being built, or a node waits to be confirmed.
 const QUICK_POLL: Duration = Duration::from_millis(200);
 /// A node that has not been polled for this long looks for a newer configuration.
 const NEGLECT: Duration = Duration::from_secs(3);
@@ -38,6 +40,8 @@ pub enum NodeMessage {
         boot: BootId,
         asked: Instant,
         version: Version,
+        #[serde(default)]
+        attestation: Attestation,
     },
     Report {
         boot: BootId,
@@ -76,6 +80,8 @@ pub struct Agent {
     census: Census,
     /// Idle unless that is the [steward's](Census::steward).
     steward: Steward,
+    confirmation: Confirmation,
+    is_confirmed: bool,
     last_polled: Instant,
     next_round: Instant,
 }
@@ -90,6 +96,8 @@ impl Agent {
             linger: LINGER,
             census,
             steward,
+            confirmation: Confirmation::default(),
+            is_confirmed: false,
             last_polled: now,
             next_round: now,
         }
@@ -110,24 +118,38 @@ impl Agent {
         messages: Vec<(usize, NodeMessage)>,
         effects: &mut Vec<AgentEffect>,
     ) {
-        let own =
-            NodeReport { version: cluster.version(), silences: self.census.silences(), ..own };
+        // It may have adopted the version of the last polls since.
+        self.confirm(cluster);
+        let own = NodeReport {
+            version: cluster.version(),
+            is_unconfirmed: !self.is_confirmed,
+            silences: self.census.silences(),
+            ..own
+        };
         for (from, message) in messages {
             self.receive(now, (cluster, &own), (from, message), effects);
         }
         if now >= self.next_round {
             let region = cluster.region_of(self.me);
             let is_busy = cluster.moves().iter().any(|it| it.role.region() == region)
-                || cluster.changing_sets().any(|set| set.stage == SetStage::Building);
+                || cluster.changing_sets().any(|set| set.stage == SetStage::Building)
+                || !self.is_confirmed
+                || self.census.reports().any(|(_, report)| report.is_unconfirmed);
             self.next_round = now.next_beat(if is_busy { QUICK_POLL } else { POLL });
             self.prompt_roles(cluster, effects);
             self.look_for_news(now, cluster, &own, effects);
-            self.supervise(now, cluster, effects);
+            self.supervise(now, (cluster, &own), effects);
         }
     }
 
     pub fn wake_at(&self) -> Instant {
         self.next_round
+    }
+
+    /// Whether the node has had the log's configuration at some time since it started. Until then it may
+    /// lack roles that the cluster counts on, or take their folders for leftovers.
+    pub fn is_confirmed(&self) -> bool {
+        self.is_confirmed
     }
 
     pub fn impasses(&self) -> &[Impasse] {
@@ -162,17 +184,25 @@ impl Agent {
             }
             NodeMessage::Has(_) => {}
             NodeMessage::Configuration(theirs) => {
-                let is_news = |it: &Cluster| {
-                    it.version() > cluster.version() && it.config_hash() == cluster.config_hash()
-                };
-                let news = Cluster::configured(*theirs).ok().filter(is_news);
-                effects.extend(news.map(|it| AgentEffect::Adopt(it.into())));
+                let Ok(theirs) = Cluster::configured(*theirs) else { return };
+                let log = own.roles.iter().find_map(|hub| hub.logged.filter(|_| hub.is_registered));
+                match News::judge(cluster, ((from != self.me).then_some(from), theirs), log) {
+                    News::Adopt(it) => effects.push(AgentEffect::Adopt(it.into())),
+                    News::Lost => {
+                        let again = Amendment { expects: cluster.version(), changes: Vec::new() };
+                        let send = |to| AgentEffect::Send(to, NodeMessage::Amend(again.clone()));
+                        effects.extend(Self::deciders(cluster).map(send));
+                    }
+                    News::None => {}
+                }
             }
             NodeMessage::Amend(amendment) => {
                 effects.extend(self.hub(cluster).map(|hub| AgentEffect::Amend(hub, amendment)));
             }
-            NodeMessage::Poll { boot, asked, .. } => {
+            NodeMessage::Poll { boot, asked, version, attestation } => {
                 self.last_polled = now;
+                self.confirmation.hear(from, version, attestation);
+                self.confirm(cluster);
                 let report = Box::new(own.clone());
                 effects.push(AgentEffect::Send(from, NodeMessage::Report { boot, asked, report }));
             }
@@ -183,13 +213,19 @@ impl Agent {
                 effects.push(AgentEffect::Command(store, AdminCommand::Save(fold)));
             }
             NodeMessage::Discard(version, role)
-                if version == cluster.version() && own.leftovers.contains(&role) =>
+                if self.is_confirmed
+                    && version == cluster.version()
+                    && own.leftovers.contains(&role) =>
             {
                 // Before any newer configuration is adopted, which may give the role back.
                 effects.insert(0, AgentEffect::Discard(role));
             }
             NodeMessage::Report { .. } | NodeMessage::Save(..) | NodeMessage::Discard(..) => {}
         }
+    }
+
+    fn confirm(&mut self, cluster: &Cluster) {
+        self.is_confirmed |= self.confirmation.confirms(cluster, cluster.region_of(self.me));
     }
 
     fn hub(&self, cluster: &Cluster) -> Option<Peer> {
@@ -236,7 +272,12 @@ impl Agent {
         }
     }
 
-    fn supervise(&mut self, now: Instant, cluster: &Cluster, effects: &mut Vec<AgentEffect>) {
+    fn supervise(
+        &mut self,
+        now: Instant,
+        (cluster, own): (&Cluster, &NodeReport),
+        effects: &mut Vec<AgentEffect>,
+    ) {
         let Some(hub) = self.hub(cluster) else {
             (self.census, self.steward) = Default::default();
             return;
@@ -265,7 +306,8 @@ impl Agent {
         let nodes = Vec::from_iter(cluster.nodes_in(hub.region()));
         let removed = self.census.poll(now, &nodes);
         orders.extend(removed.into_iter().map(|node| (node, NodeMessage::of(cluster))));
-        let poll = NodeMessage::Poll { boot: self.boot, asked: now, version };
+        let attestation = Attestation::of(own);
+        let poll = NodeMessage::Poll { boot: self.boot, asked: now, version, attestation };
         orders.extend(nodes.into_iter().map(|node| (node, poll.clone())));
         effects.extend(orders.into_iter().map(|(node, order)| AgentEffect::Send(node, order)));
     }

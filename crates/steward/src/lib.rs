@@ -7,8 +7,12 @@
 //! harmless. [`Placement`] chooses where roles go, for the steward and for the command line alike.
 
 mod agent;
+#[cfg(test)]
+mod agent_tests;
 mod census;
+mod confirmation;
 mod moves;
+mod news;
 mod placement;
 mod recall;
 mod report;
@@ -21,6 +25,7 @@ mod upgrade;
 use std::time::Duration;
 
 pub use agent::{Agent, AgentEffect, NodeMessage};
+pub use confirmation::Attestation;
 pub use placement::Placement;
 pub use recall::{recall, stranded_replica};
 pub use report::{DiskUse, NodeReport, RoleReport};

@@ -3,6 +3,9 @@
 //! A moving replica is its group's one bad disk. If a second is lost or put back meanwhile, the log may
 //! commit nothing, not even the change that would bring the moving one back. That is so at once for a hub
 //! of the only region. For any other it takes a blackout too, after which the merger needs every region.
+//!
+//! The log may only have looked stopped. If it commits a change that the recall did not know of, the
+//! recall is [made again](redone) on top of that.
 
 use meridian_model::cluster::{Amendment, Change, ChangeError, Move, RoleName, Stage, Version};
 use meridian_model::{Cluster, Peer, Region, Timeline};
@@ -78,6 +81,34 @@ fn hub_status<'a>(statuses: &StatusSnapshot<'a>, hub: Peer) -> Option<&'a HubSta
 
 /// The result outranks whatever the merger's last leader may have left on its tape.
 pub fn recall(cluster: &Cluster, expects: Version, replica: Peer) -> Result<Cluster, ChangeError> {
-    let later = Timeline(cluster.version().timeline.0.saturating_add(1));
-    cluster.amend(&Amendment { expects, changes: vec![Change::Abandon(replica)] }, later)
+    let changes = vec![Change::Abandon(replica)];
+    cluster.amend(&Amendment { expects, changes }, timeline_of_recall(cluster))
+}
+
+/// No leader's timeline comes between a configuration's and this.
+fn timeline_of_recall(cluster: &Cluster) -> Timeline {
+    Timeline(cluster.version().timeline.0.saturating_add(1))
+}
+
+pub(crate) fn could_have_made(version: Version, from: &Cluster) -> bool {
+    let mut recalls = from.moves().iter().flat_map(|it| recall(from, from.version(), it.role));
+    recalls.next().is_some_and(|it| it.version() == version)
+}
+
+/// If `recalled` is a recall's version that lacks a change of `logged`: what outranks both. Whoever
+/// derives it gets the same. It gives back only a hub that the log may need, and leaves any other
+/// replica to its steward, since the log goes on.
+pub(crate) fn redone(recalled: Version, logged: &Cluster) -> Option<Cluster> {
+    let expects = logged.version();
+    if recalled.timeline != timeline_of_recall(logged) || recalled.includes(expects) {
+        return None;
+    }
+    let is_needed = |it: &&Move| {
+        logged.regions().len() == 1
+            && RoleName::from(it.role) == RoleName::Hub
+            && matches!(it.stage, Stage::Draining | Stage::Joining)
+    };
+    let needed = logged.moves().iter().filter(is_needed);
+    let changes = needed.map(|it| Change::Abandon(it.role)).collect();
+    logged.amend(&Amendment { expects, changes }, recalled.timeline).ok()
 }

@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use meridian_model::cluster::{RoleName, Version};
 use meridian_model::{FoldNumber, Index, Peer};
-use meridian_protocol::status::Status;
+use meridian_protocol::status::{LoggedConfiguration, Status};
 use meridian_protocol::{RegionHealth, ReplicaState};
 use serde::{Deserialize, Serialize};
 
@@ -13,6 +13,9 @@ use serde::{Deserialize, Serialize};
 pub struct NodeReport {
     /// It had saved this version, and stopped the roles that it has lost, before it asked the rest.
     pub version: Version,
+    /// See [`Agent::is_confirmed`](crate::Agent::is_confirmed).
+    #[serde(default)]
+    pub is_unconfirmed: bool,
     /// Those that answered.
     pub roles: Vec<RoleReport>,
     /// The folders of roles that it does not run.
@@ -40,6 +43,12 @@ pub struct RoleReport {
     pub lacks_a_vote: bool,
     /// It is a hub that takes no part in the global log, and so learns of no configuration there.
     pub is_isolated: bool,
+    /// It is a hub that has caught up with the global log since it started. This stays on its node.
+    #[serde(skip)]
+    pub is_registered: bool,
+    /// A hub's. This stays on its node too.
+    #[serde(skip)]
+    pub logged: Option<LoggedConfiguration>,
     /// Its region's own group first.
     pub groups: Vec<GroupReport>,
     /// How far it has certified, fed or applied the global log.
@@ -65,6 +74,7 @@ impl RoleReport {
             last: group.last,
         });
         let reached = status.mark().unwrap_or_default().fold;
+        let hub = if let Status::Hub(hub) = status { Some(hub) } else { None };
         Self {
             peer,
             is_refilled: status.is_refilled(),
@@ -73,7 +83,10 @@ impl RoleReport {
                 matches!(it.replica_state, ReplicaState::Empty | ReplicaState::Superseded)
                     && !it.stands_in
             }),
-            is_isolated: matches!(status, Status::Hub(hub) if hub.health >= RegionHealth::CutOff),
+            is_isolated: hub.is_some_and(|it| it.health >= RegionHealth::CutOff),
+            is_registered: hub
+                .is_some_and(|it| it.merger.replica_state == ReplicaState::Registered),
+            logged: hub.and_then(|it| it.logged),
             groups: groups.collect(),
             reached,
             kept: if let Status::Store(store) = status { store.saved.fold } else { reached },

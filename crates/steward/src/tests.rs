@@ -157,7 +157,7 @@ fn new_shards_need_room_beside_the_old_and_beside_each_other() {
     assert!(refusal.contains("would need 1024 MiB of disk, and has 0"), "{refusal}");
 }
 
-fn running(peer: Peer, is_refilled: bool) -> RoleReport {
+pub(crate) fn running(peer: Peer, is_refilled: bool) -> RoleReport {
     let (is_empty, lacks_a_vote, is_isolated, groups, reached, kept, unread_for) =
         Default::default();
     RoleReport {
@@ -166,6 +166,8 @@ fn running(peer: Peer, is_refilled: bool) -> RoleReport {
         is_empty,
         lacks_a_vote,
         is_isolated,
+        is_registered: false,
+        logged: None,
         groups,
         reached,
         kept,

@@ -13,7 +13,7 @@ use tokio::time::sleep;
 use super::request::NodeRequest;
 use crate::changes::{POLL, show_new};
 
-/// Returns a status in which each has answered.
+/// Returns a status in which each has answered, and the hubs have reached it.
 pub(super) async fn await_newcomers(cluster: Cluster, newcomers: &[NodeConfig]) -> ClusterStatus {
     let (cluster, mut shown) = (Arc::new(cluster), BTreeSet::new());
     loop {
@@ -27,12 +27,15 @@ pub(super) async fn await_newcomers(cluster: Cluster, newcomers: &[NodeConfig]) 
             .unwrap_or_default();
         let seed = &status.cluster.nodes()[seed].api;
         let silent = newcomers.iter().filter(|node| answers().all(|it| it.name != node.name));
-        let lines = Vec::from_iter(silent.map(|NodeConfig { name, api, .. }| {
+        let mut lines = Vec::from_iter(silent.map(|NodeConfig { name, api, .. }| {
             format!(
                 "Waiting for {name} at {api}. Start it there:\n  \
                  meridian start --join {seed} --node {name} --dir DIR"
             )
         }));
+        let is_new = |name: &String| newcomers.iter().any(|node| node.name == *name);
+        let unreached = answers().filter(|it| it.is_unconfirmed && is_new(&it.name));
+        lines.extend(unreached.map(|it| format!("Waiting for the hubs to reach {}.", it.name)));
         if lines.is_empty() {
             return status;
         }

@@ -1,8 +1,132 @@
 //! Nodes and commands go by the log's configuration, and not by a stale or a lost one.
 
-use serde_json::Value;
+use std::collections::BTreeMap;
+use std::fs;
+use std::path::PathBuf;
+use std::process::{Command, Stdio};
+use std::sync::Arc;
 
-use crate::harness::{DemoProcess, run};
+use meridian_admin::{ClusterStatus, fetch_configuration, http, wait_for};
+use meridian_lab::local::Port;
+use meridian_model::cluster::{ClusterFile, NodeConfig};
+use meridian_model::{Cluster, ClusterId, Edition};
+use serde_json::Value;
+use tempfile::TempDir;
+
+use crate::harness::{DemoProcess, RunningCommand, TIMEOUT, complete, eventually, meridian, run};
+
+const EVERYTHING: &str = "gateway hub stripe/0 kv/0 index/0 archive/0 stream/0";
+
+/// One region, whose nodes are started and stopped by number.
+struct Site {
+    running: BTreeMap<usize, RunningCommand>,
+    cluster: Arc<Cluster>,
+    root: TempDir,
+    _ports: Vec<[Port; 2]>,
+}
+
+impl Site {
+    /// In the oldest edition, since none of this may wait for an upgrade to be finished.
+    async fn found(roles: &[&str]) -> Self {
+        let hubs = roles.iter().filter(|it| it.contains("hub")).count();
+        let ports =
+            Vec::from_iter(roles.iter().map(|_| [""; 2].map(|it| Port::reserve(it).unwrap())));
+        let node = |(nth, roles): (usize, &&str)| NodeConfig {
+            name: format!("n{nth}"),
+            region: "east".into(),
+            api: ports[nth][0].address.to_string(),
+            peer: ports[nth][1].address.to_string(),
+            roles: roles.split_whitespace().map(|it| it.to_owned().try_into().unwrap()).collect(),
+            ..NodeConfig::default()
+        };
+        let (nodes, edition) = (roles.iter().enumerate().map(node).collect(), Edition::OLDEST);
+        let compact = ClusterFile::compact(ClusterId(1), &["east"], hubs as u8, 1);
+        let cluster = Arc::new(Cluster::new(ClusterFile { nodes, edition, ..compact }).unwrap());
+        let root = tempfile::tempdir().unwrap();
+        fs::write(root.path().join("cluster.toml"), cluster.to_toml()).unwrap();
+        let mut site = Self { running: BTreeMap::new(), cluster, root, _ports: ports };
+        site.start(0..roles.len());
+        wait_for(&site.cluster, TIMEOUT, ClusterStatus::is_complete).await.unwrap();
+        site.command("init --found").await;
+        site.until_ready(0..roles.len()).await;
+        site
+    }
+
+    fn start(&mut self, nodes: impl IntoIterator<Item = usize>) {
+        for node in nodes {
+            let line = format!("start --cluster cluster.toml --node n{node} --dir n{node}");
+            let process = meridian(self.root.path(), &line).stderr(Stdio::null()).spawn().unwrap();
+            self.running.insert(node, RunningCommand(process));
+        }
+    }
+
+    fn folder(&self, node: usize) -> PathBuf {
+        self.root.path().join(format!("n{node}"))
+    }
+
+    fn shell(&self, script: &str) {
+        let status = Command::new("sh").args(["-c", script]).current_dir(&self.root).status();
+        assert!(status.unwrap().success(), "{script}");
+    }
+
+    async fn command(&self, arguments: &str) -> Value {
+        complete(self.root.path(), arguments).await
+    }
+
+    async fn configuration(&self, node: usize) -> Cluster {
+        let api = &self.cluster.nodes()[node].api;
+        eventually("it answers", async || fetch_configuration(api.into()).await.ok()).await
+    }
+
+    async fn readiness(&self, node: usize) -> Option<u16> {
+        let answer = http::request(&self.cluster.nodes()[node].api, "/readyz", None, TIMEOUT).await;
+        Some(answer.ok()?.0)
+    }
+
+    async fn until_ready(&self, nodes: impl IntoIterator<Item = usize>) {
+        for node in nodes {
+            let passes = async || self.readiness(node).await.filter(|code| *code == 200);
+            eventually(&format!("n{node} is ready"), passes).await;
+        }
+    }
+}
+
+#[tokio::test]
+async fn an_emptied_node_is_not_ready_until_it_has_the_roles_that_were_moved_to_it() {
+    let mut site = Site::found(&[EVERYTHING, EVERYTHING, EVERYTHING, ""]).await;
+    site.command("node remove n0").await;
+    site.running.clear();
+    fs::remove_dir_all(site.folder(3)).unwrap();
+    site.start([3]);
+    assert_eq!(eventually("it answers", async || site.readiness(3).await).await, 503);
+    site.start([1, 2]);
+    let has_its_roles =
+        async || (!site.configuration(3).await.nodes()[3].roles.is_empty()).then_some(());
+    eventually("it has learnt of its roles", has_its_roles).await;
+    wait_for(&site.cluster, TIMEOUT, ClusterStatus::is_complete).await.unwrap();
+    site.command("vouch east").await;
+    site.until_ready(1..4).await;
+}
+
+#[tokio::test]
+async fn a_node_that_was_not_put_back_loses_its_configuration_and_does_not_spread_it() {
+    let mut site = Site::found(&[EVERYTHING, EVERYTHING, EVERYTHING, "gateway"]).await;
+    site.running.clear();
+    site.shell("mkdir copies && cp -a n0 n1 n2 copies");
+    site.start(0..4);
+    site.until_ready(0..4).await;
+    site.command("retention set 1s").await;
+    eventually("the gateway hears of it", async || site.configuration(3).await.retention()).await;
+    eventually("it saves it", async || fs::metadata(site.folder(3).join("configuration")).ok())
+        .await;
+    site.running.clear();
+    site.shell("rm -r n0 n1 n2 && mv copies/* .");
+    site.start([3, 0, 1, 2]);
+    site.until_ready(0..4).await;
+    for node in 0..4 {
+        assert_eq!(site.configuration(node).await.retention(), None, "n{node}");
+    }
+}
 
 #[tokio::test]
 async fn commands_do_not_take_the_word_of_a_cut_off_region() {

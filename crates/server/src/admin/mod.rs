@@ -52,6 +52,8 @@ pub(crate) struct Admin {
     pub(crate) metrics: Metrics,
     pub(crate) space: Arc<SpaceMonitor>,
     pub(crate) is_stopping: AtomicBool,
+    /// See [`meridian_steward::Agent::is_confirmed`].
+    pub(crate) is_confirmed: AtomicBool,
     /// Its gateway takes no more calls.
     pub(crate) is_draining: Arc<AtomicBool>,
     /// Empty while the node has no gateway.
@@ -88,6 +90,7 @@ impl Admin {
             metrics,
             space,
             is_stopping,
+            is_confirmed: false.into(),
             is_draining,
             front,
             disk_use,
@@ -154,9 +157,11 @@ impl Admin {
             self.command(*peer, AdminCommand::Probe);
         }
         let (disk_use, impasses) = (lock(&self.disk_use).clone(), lock(&self.impasses).clone());
+        let is_unconfirmed = !self.is_confirmed.load(Ordering::Acquire);
         let cluster = self.cluster();
         NodeStatus {
             configuration: cluster.version(),
+            is_unconfirmed,
             version: self.version.into(),
             editions: NodeEditions { newest: Edition::NEWEST, in_force: Editions::in_force() },
             disk_use,

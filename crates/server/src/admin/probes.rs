@@ -14,11 +14,21 @@ use crate::status::RoleStatus;
 
 pub(super) type ProbeAnswer = (StatusCode, String);
 
-/// Passes once every role is refilled, so that another machine may be replaced. Nothing relies on the
-/// shards that are building or retiring, so they do not count.
+/// Passes once the node knows its roles and every one is refilled, so that another machine may be
+/// replaced. Nothing relies on the shards that are building or retiring, so they do not count.
 pub(super) async fn readiness(admin: &Admin) -> ProbeAnswer {
+    let is_confirmed = admin.is_confirmed.load(Ordering::Acquire);
     let cluster = admin.cluster();
-    probe(admin, |role| !cluster.is_in_reserve(*role)).await
+    let mut own_moves = cluster.moves().iter().filter(|it| [it.from, it.to].contains(&admin.index));
+    let wait = match own_moves.find(|it| it.has_stopped_a_replica()) {
+        _ if !is_confirmed => {
+            Some("the hubs have yet to confirm which roles this node has\n".into())
+        }
+        stopped => {
+            stopped.map(|it| format!("{} is stopped, to be moved\n", RoleName::from(it.role)))
+        }
+    };
+    probe(admin, wait, |role| !cluster.is_in_reserve(*role)).await
 }
 
 /// Passes while the gateway can serve anything, whatever the roles beside it are doing.
@@ -27,10 +37,11 @@ pub(super) async fn serving(admin: &Admin) -> ProbeAnswer {
     if !admin.layout().inboxes.keys().any(is_gateway) {
         return (StatusCode::SERVICE_UNAVAILABLE, "this node has no gateway\n".into());
     }
-    probe(admin, is_gateway).await
+    probe(admin, None, is_gateway).await
 }
 
-async fn probe(admin: &Admin, counts: impl Fn(&Peer) -> bool) -> ProbeAnswer {
+/// It fails if the node itself has something to `wait` for.
+async fn probe(admin: &Admin, wait: Option<String>, counts: impl Fn(&Peer) -> bool) -> ProbeAnswer {
     if admin.is_stopping.load(Ordering::Relaxed) {
         return (StatusCode::SERVICE_UNAVAILABLE, "stopping\n".into());
     }
@@ -45,9 +56,9 @@ async fn probe(admin: &Admin, counts: impl Fn(&Peer) -> bool) -> ProbeAnswer {
             admin.layout().inboxes.get(&role.peer).is_none_or(|it| it.last_status.was_refilled())
         }
     };
-    if roles.iter().filter(|role| counts(&role.peer)).all(is_refilled) {
+    if wait.is_none() && roles.iter().filter(|role| counts(&role.peer)).all(is_refilled) {
         (StatusCode::OK, format!("ok\n{troubles}"))
     } else {
-        (StatusCode::SERVICE_UNAVAILABLE, troubles)
+        (StatusCode::SERVICE_UNAVAILABLE, wait.unwrap_or_default() + &troubles)
     }
 }

@@ -41,6 +41,9 @@ pub struct NodeStatus {
     /// Of the cluster file that it was started from.
     pub config_hash: u64,
     pub configuration: Version,
+    /// See [`meridian_steward::Agent::is_confirmed`].
+    #[serde(default)]
+    pub is_unconfirmed: bool,
     /// Of its build.
     pub version: String,
     pub editions: NodeEditions,

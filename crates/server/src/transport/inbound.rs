@@ -120,7 +120,7 @@ impl Transport {
         }
         if host.is_none() && theirs.config_hash == ours.config_hash {
             // It is refused in any case, and dials again.
-            let _ = super::introduction::receive(&mut stream, &self.local).await;
+            let _ = super::introduction::receive(&mut stream, &theirs.from, &self.local).await;
         }
         let host =
             host.with_context(|| format!("no node here is named {:?}", excerpt(&theirs.from)))?;

@@ -5,6 +5,7 @@
 use std::io;
 
 use meridian_api::trust::MaybeTlsStream;
+use meridian_model::cluster::Configuration;
 use meridian_steward::NodeMessage;
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 
@@ -20,11 +21,18 @@ pub(super) async fn send(stream: &mut MaybeTlsStream, node: &LocalNode) -> io::R
     stream.flush().await
 }
 
-/// The agent adopts it only if it is sound, and later than its own.
-pub(super) async fn receive(stream: &mut MaybeTlsStream, node: &LocalNode) -> io::Result<()> {
+/// The agent judges it as it would one from a node that it knows.
+pub(super) async fn receive(
+    stream: &mut MaybeTlsStream,
+    dialler: &str,
+    node: &LocalNode,
+) -> io::Result<()> {
     let (length, mut json) = (stream.read_u32_le().await?.min(MAX_BYTES), Vec::new());
     stream.take(length.into()).read_to_end(&mut json).await?;
-    let message = NodeMessage::Configuration(serde_json::from_slice(&json)?);
-    node.deliver_to_agent(node.me, message, json.len());
+    let theirs: Box<Configuration> = serde_json::from_slice(&json)?;
+    let from = theirs.file.nodes.iter().position(|it| it.name == dialler);
+    if let Some(from) = from.filter(|from| *from != node.me) {
+        node.deliver_to_agent(from, NodeMessage::Configuration(theirs), json.len());
+    }
     Ok(())
 }

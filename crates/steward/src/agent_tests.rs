@@ -1,0 +1,120 @@
+//! Which configurations an agent takes up, and when it holds its own to be the log's.
+
+use meridian_model::cluster::{Amendment, Change, ClusterFile, NodeConfig};
+use meridian_model::{Cluster, ClusterId, Date, Instant, Lane, LogTime, Peer, Region, Timeline};
+use meridian_protocol::BootId;
+use meridian_protocol::status::LoggedConfiguration;
+
+use crate::tests::running;
+use crate::{
+    Agent, AgentEffect, Attestation, NodeMessage, NodeReport, REPAIR_AFTER, RoleReport, recall,
+};
+
+const SPARE: usize = 3;
+const HUB: Peer = Peer::Hub { region: Region(0), lane: Lane(0) };
+const SHORTEN: Change = Change::SetRetention(Some(REPAIR_AFTER));
+
+/// Three nodes with hubs, and a spare.
+fn founded() -> Cluster {
+    let mut file = ClusterFile::compact(ClusterId(1), &["east"], 3, 1);
+    file.nodes.push(NodeConfig {
+        name: "spare".into(),
+        region: "east".into(),
+        ..Default::default()
+    });
+    Cluster::new(file).unwrap()
+}
+
+fn timeline(nth: u64) -> Timeline {
+    (0..nth).fold(Timeline::default(), |last, _| last.next(Date::ZERO, Date::ZERO, 7).0)
+}
+
+fn changed(cluster: &Cluster, changes: &[Change]) -> Cluster {
+    let amendment = Amendment { expects: cluster.version(), changes: changes.into() };
+    cluster.amend(&amendment, timeline(1)).unwrap()
+}
+
+struct TestNode {
+    agent: Agent,
+    cluster: Cluster,
+    roles: Vec<RoleReport>,
+}
+
+impl TestNode {
+    fn new(me: usize, cluster: &Cluster) -> Self {
+        let agent = Agent::new(me, BootId(1), REPAIR_AFTER, Instant::ZERO);
+        Self { agent, cluster: cluster.clone(), roles: Vec::new() }
+    }
+
+    fn hear(&mut self, from: usize, message: NodeMessage) -> Vec<AgentEffect> {
+        let own = NodeReport { roles: self.roles.clone(), ..NodeReport::default() };
+        let mut effects = Vec::new();
+        self.agent.step(Instant::ZERO, (&self.cluster, own), vec![(from, message)], &mut effects);
+        for effect in &effects {
+            if let AgentEffect::Adopt(cluster) = effect {
+                self.cluster = Cluster::clone(cluster);
+            }
+        }
+        effects
+    }
+
+    fn poll(&mut self, from: usize, of: &Cluster, attestation: Attestation) -> Vec<AgentEffect> {
+        let (boot, asked, version) = (BootId(2), Instant::ZERO, of.version());
+        self.hear(from, NodeMessage::Poll { boot, asked, version, attestation })
+    }
+}
+
+#[test]
+fn only_most_of_the_registered_hubs_confirm_a_node_and_only_for_their_own_version() {
+    let (first, second) = (founded(), changed(&founded(), &[SHORTEN]));
+    let through = |is_registered| Attestation::Through { time: LogTime::ZERO, is_registered };
+    let mut node = TestNode::new(SPARE, &first);
+    for (hub, of, it) in [
+        (0, &first, through(true)),
+        (1, &first, Attestation::Unknown),
+        (1, &first, through(false)),
+        (1, &second, through(true)),
+        (2, &second, through(true)),
+    ] {
+        node.poll(hub, of, it);
+        assert!(!node.agent.is_confirmed(), "{hub}: {it:?}");
+    }
+    (1..3).for_each(|hub| _ = node.hear(hub, NodeMessage::of(&second)));
+    assert!(node.agent.is_confirmed());
+}
+
+#[test]
+fn a_configuration_is_taken_only_from_a_node_with_a_hub() {
+    let (mut node, later) = (TestNode::new(0, &founded()), changed(&founded(), &[SHORTEN]));
+    node.hear(SPARE, NodeMessage::of(&later));
+    assert_eq!(node.cluster.retention(), None);
+    node.hear(1, NodeMessage::of(&later));
+    assert_eq!(node.cluster.version(), later.version());
+}
+
+#[test]
+fn a_hub_has_the_log_outrank_a_configuration_of_a_timeline_that_ended_without_it() {
+    let (mut node, lost) = (TestNode::new(0, &founded()), changed(&founded(), &[SHORTEN]));
+    let logged = Some(LoggedConfiguration { timeline: timeline(2), ..Default::default() });
+    node.roles.push(RoleReport { is_registered: true, logged, ..running(HUB, true) });
+    let effects = node.hear(1, NodeMessage::of(&lost));
+    assert_eq!(node.cluster.retention(), None);
+    assert!(effects.iter().any(|it| matches!(it, AgentEffect::Send(_, NodeMessage::Amend(_)))));
+}
+
+#[test]
+fn a_recall_and_a_change_that_cross_both_hold_whichever_comes_first() {
+    let queue = Change::Queue { role: HUB, to: SPARE, is_repair: false };
+    let joining = changed(&changed(&founded(), &[SHORTEN, queue]), &[HUB; 3].map(Change::Advance));
+    let recalled = recall(&joining, joining.version(), HUB).unwrap();
+    let lifted = changed(&joining, &[Change::SetRetention(None)]);
+    let dismissed = changed(&lifted, &[Change::Dismiss(2)]);
+    let both = recall(&dismissed, dismissed.version(), HUB).unwrap();
+    for nth in 0..3 {
+        let (mut node, mut order) =
+            (TestNode::new(1, &joining), vec![(2, &lifted), (2, &dismissed)]);
+        order.insert(nth, (0, &recalled));
+        order.into_iter().for_each(|(from, it)| _ = node.hear(from, NodeMessage::of(it)));
+        assert_eq!(node.cluster.configuration(), both.configuration(), "{nth}");
+    }
+}

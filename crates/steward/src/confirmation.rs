@@ -1,0 +1,64 @@
+//! How a node comes to know that its configuration is the log's.
+//!
+//! The one that it starts with may be the cluster file's, a stale one, or one that a restore has lost.
+//! So each poll says how far the log bears out the version of the hub's own node.
+
+use std::collections::BTreeMap;
+
+use meridian_model::cluster::{RoleName, Version};
+use meridian_model::{Cluster, LogTime, Region};
+use serde::{Deserialize, Serialize};
+
+use crate::NodeReport;
+
+/// What a hub can say of its node's configuration.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Attestation {
+    /// It runs 0.2.0, which says nothing. Its version must do, or no upgrade could roll.
+    #[default]
+    Unstated,
+    Unknown,
+    /// It has every change that the log had made by this time.
+    Through {
+        time: LogTime,
+        /// The hub has caught up with the log since it started.
+        is_registered: bool,
+    },
+}
+
+impl Attestation {
+    pub(crate) fn of(own: &NodeReport) -> Self {
+        let through = own.roles.iter().find_map(|hub| {
+            let logged = hub.logged.filter(|logged| own.version.includes(logged.version))?;
+            Some(Self::Through { time: logged.time, is_registered: hub.is_registered })
+        });
+        through.unwrap_or(Self::Unknown)
+    }
+
+    fn is_recent(self) -> bool {
+        matches!(self, Self::Unstated | Self::Through { is_registered: true, .. })
+    }
+}
+
+/// The last poll of each node that has sent one to this boot.
+#[derive(Debug, Default)]
+pub(crate) struct Confirmation(BTreeMap<usize, (Version, Attestation)>);
+
+impl Confirmation {
+    pub(crate) fn hear(&mut self, node: usize, version: Version, attestation: Attestation) {
+        self.0.insert(node, (version, attestation));
+    }
+
+    /// It takes most of the region's hubs, since any one may have been paused or cut off for long.
+    pub(crate) fn confirms(&self, cluster: &Cluster, region: Region) -> bool {
+        2 * self.of(cluster, region).filter(|it| it.is_recent()).count() > cluster.lanes().len()
+    }
+
+    /// Those of this very version. A later one than a hub's may be from a lost branch of the log.
+    fn of(&self, cluster: &Cluster, region: Region) -> impl Iterator<Item = Attestation> {
+        let hubs = cluster.holders(region, RoleName::Hub);
+        let polls = hubs.filter_map(|hub| self.0.get(&cluster.host(hub)?));
+        polls.filter(|(version, _)| *version == cluster.version()).map(|(_, it)| *it)
+    }
+}
