@@ -51,6 +51,7 @@ Triples are east / central / west, in ms. The least that physics allows a commit
 - [window-weight](window-weight.md): a conflict window that keeps its ten seconds at the peak.
 - [unpack-once](unpack-once.md): a batch is unpacked once, and its format stays.
 - [live-views](live-views.md): a whole read passes over removed attributes.
+- [confirmed-configuration](confirmed-configuration.md): how nodes and commands know that theirs is the log's.
 - [live-change](live-change.md): where the configuration is decided, and how roles move.
 - [backup-and-restore](backup-and-restore.md), [retention](retention.md), [import-and-export](import-and-export.md): a user's own data.
 - [check-of-changes-and-copies](check-of-changes-and-copies.md): the independent check of all that.

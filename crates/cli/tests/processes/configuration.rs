@@ -13,7 +13,9 @@ use meridian_model::{Cluster, ClusterId, Edition};
 use serde_json::Value;
 use tempfile::TempDir;
 
-use crate::harness::{DemoProcess, RunningCommand, TIMEOUT, complete, eventually, meridian, run};
+use crate::harness::{
+    DemoProcess, RunningCommand, TIMEOUT, complete, eventually, free_machine, meridian, run,
+};
 
 const EVERYTHING: &str = "gateway hub stripe/0 kv/0 index/0 archive/0 stream/0";
 
@@ -147,4 +149,12 @@ async fn commands_do_not_take_the_word_of_a_cut_off_region() {
     demo.heal().await;
     assert_eq!(demo.command("retention show")["retention_s"], 30 * 86_400);
     assert_eq!(demo.command("retention set forever")["retention_s"], Value::Null);
+}
+
+#[tokio::test]
+async fn a_node_that_reaches_no_other_holds_up_no_change() {
+    let (demo, (machine, _ports)) = (DemoProcess::with("--idle"), free_machine());
+    complete(demo.root.path(), &format!("node add east={machine} --spare")).await;
+    demo.fault("cut east-4");
+    assert_eq!(demo.command("retention set 30d")["retention_s"], 30 * 86_400);
 }
