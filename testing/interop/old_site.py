@@ -15,8 +15,9 @@ import httpx
 
 from harness import PATIENCE, Port, Process
 
-RELEASE = "953ad49e"
-RECORDINGS = Path(__file__).parent / "old_data" / RELEASE
+RELEASES = ["953ad49e", "0183e45e"]
+RECORDINGS = Path(__file__).parent / "old_data"
+"""It has a folder for each release."""
 OPERATOR = "operator"
 
 Json = dict[str, Any]
@@ -75,6 +76,7 @@ class Site(ExitStack):
                 )
             )
             for node in self.nodes
+            if not (self.folder / f"{node['name']}.removed").exists()
         ]
 
     def stop(self, how: signal.Signals) -> None:

@@ -295,12 +295,14 @@ class Recorder:
         folder = self.site.folder
         record = self.survey | {"calls": self.calls, "late": self.late}
         (folder / "answers.json").write_text(json.dumps(record))
-        RECORDINGS.mkdir(parents=True, exist_ok=True)
+        version = subprocess.check_output([self.site.binary, "--version"], text=True)
+        home = RECORDINGS / re.split("[()]", version)[1]
+        home.mkdir(parents=True, exist_ok=True)
 
         def anonymous(entry: tarfile.TarInfo) -> tarfile.TarInfo:
             return entry.replace(uid=0, gid=0, uname="", gname="", deep=False)
 
-        with tarfile.open(RECORDINGS / f"{name}.tar.xz", "w:xz", preset=9) as archive:
+        with tarfile.open(home / f"{name}.tar.xz", "w:xz", preset=9) as archive:
             for path in sorted(folder.iterdir()):
                 if path.suffix != ".log" and path.name != "secrets":
                     archive.add(path, path.name, filter=anonymous)

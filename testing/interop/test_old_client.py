@@ -6,12 +6,15 @@ import sys
 import tarfile
 from pathlib import Path
 
+import pytest
+
 from harness import Cluster
-from old_site import RECORDINGS
+from old_site import RECORDINGS, RELEASES
 
 
-def test_the_old_python_client_works(demo: Cluster, own: str, tmp_path: Path) -> None:
-    with tarfile.open(RECORDINGS / "python-client.tar.gz") as archive:
+@pytest.mark.parametrize("release", RELEASES)
+def test_the_old_python_client_works(demo: Cluster, own: str, tmp_path: Path, release: str) -> None:
+    with tarfile.open(RECORDINGS / release / "python-client.tar.gz") as archive:
         archive.extraction_filter = getattr(tarfile, "data_filter", None)
         archive.extractall(tmp_path)
     program = Path(__file__).with_name("old_client_program.py")

@@ -18,7 +18,7 @@ import duckdb
 import pytest
 
 from harness import BINARY, eventually
-from old_site import RECORDINGS, Json, Site
+from old_site import RECORDINGS, RELEASES, Json, Site
 from servers import S3, Postgres
 
 OPAQUE = {"bookmark", "stamp", "next_page", "message"}
@@ -76,6 +76,7 @@ class Comparison:
         for asked in self.old["asked"]:
             for change in asked["answer"].get("changes", []):
                 change["position"] = change["position"] or self.old["imported"]
+        self.is_trimmed = '"forgotten": true' in json.dumps(self.old["asked"])
         self.stamps = {it: it.read_bytes() for it in site.folder.glob("*/**/*.stamp")}
         self.late: list[Json] = self.old["late"]
         """The calls after the recording's survey, and then those of this test."""
@@ -137,6 +138,7 @@ class Comparison:
                     for write in entry["writes"]
                     if write["entity"] == key
                 ]
+                changes = [{"forgotten": True}] * self.is_trimmed + changes
                 history = site.ask("history", region, entity=key, at=position, limit=10_000)
                 assert_covers(history["changes"], changes, f"the history of {key}")
 
@@ -159,14 +161,15 @@ class Comparison:
         self.check_old_adds()
 
     def check_old_adds(self) -> None:
-        """The release let the last of two adds win. What it answered must not be judged anew."""
+        """953ad49e let the last of two adds win. What it answered must not be judged anew."""
         answered = {id_of(it["body"]) for it in self.late if it.get("was_answered")}
+        then = 10 if self.site.folder.name == "953ad49e" else 11
         sums: Counter[str] = Counter()
         for entry in self.entries:
             for write in entry["writes"]:
                 if (total := write["set"].get("sum")) is not None:
                     step, sums[write["entity"]] = total - sums[write["entity"]], total
-                    assert step == 10 or (step == 11 and id_of(entry) not in answered), entry
+                    assert step == then or (step == 11 and id_of(entry) not in answered), entry
 
     def check_questions(self) -> None:
         for region in self.regions:
@@ -203,10 +206,12 @@ class Comparison:
             call["was_answered"] = "answer" in call
         self.site.start(*first_flags)
         self.check_everything()
-        # The one is the disk's identity. The others make the old release refuse the folder.
+        # The one is the disk's identity. The others make 953ad49e refuse the folder. A later
+        # release can go back to it, until the upgrade is finished.
         for path, old in self.stamps.items():
             if "bucket" not in path.parts:
-                assert (path.read_bytes() == old) == (path.name == "node.stamp"), path
+                stays = path.name == "node.stamp" or self.site.folder.name != "953ad49e"
+                assert (path.read_bytes() == old) == stays, path
         if not self.late:
             self.check_digests()
         self.write_more()
@@ -219,17 +224,18 @@ class Comparison:
 
 
 def unpack(name: str, folder: Path) -> Path:
-    with tarfile.open(RECORDINGS / f"{name}.tar.xz") as archive:
+    """The folder is named for the release."""
+    with tarfile.open(RECORDINGS / folder.name / f"{name}.tar.xz") as archive:
         archive.extraction_filter = getattr(tarfile, "data_filter", None)
         archive.extractall(folder)
     return folder
 
 
-@pytest.fixture
-def folder(tmp_path: Path) -> Iterator[Path]:
+@pytest.fixture(params=RELEASES)
+def folder(request: pytest.FixtureRequest, tmp_path: Path) -> Iterator[Path]:
     """Log files are large, so only the nodes' own logs are left for whoever reads a failure."""
-    yield tmp_path
-    for path in tmp_path.glob("*/*/*.raftlog"):
+    yield tmp_path / request.param
+    for path in tmp_path.glob("*/*/*/*.raftlog"):
         path.unlink()
 
 
@@ -238,6 +244,7 @@ def test_a_bare_node_opens_whole(folder: Path) -> None:
         Comparison(site).run()
 
 
+@pytest.mark.parametrize("folder", ["953ad49e"], indirect=True)
 def test_a_reader_of_only_the_top_of_the_archive_fails_and_misses_nothing(folder: Path) -> None:
     def count(pattern: str) -> int:
         return duckdb.sql(f"FROM '{folder}/bare/archive-0/objects/{pattern}'").shape[0]
