@@ -28,6 +28,9 @@ type object = map[string]any
 // normal gives a copy of a value as it would be read back. If it is no value, it gives an error
 // instead, which encode reports.
 func normal(given any) any {
+	if number, isNumber := given.(json.Number); isNumber {
+		return parseNumber(number)
+	}
 	switch v := reflect.ValueOf(given); {
 	case given == nil:
 		return nil
@@ -45,6 +48,18 @@ func normal(given any) any {
 		return append([]byte{}, v.Bytes()...)
 	}
 	return invalid("a value must be a string, an int64, a finite float, a bool or bytes; this %T is not", given)
+}
+
+// parseNumber goes by the rule for answers: a number with a point or an exponent is a float.
+func parseNumber(number json.Number) any {
+	var parsed value
+	if json.Unmarshal([]byte(number), &parsed) == nil {
+		switch parsed.any.(type) {
+		case int64, float64:
+			return parsed.any
+		}
+	}
+	return invalid("the json.Number %q is neither an int64 nor a finite float", number)
 }
 
 // encode prepares a body for json.Marshal, which by itself would turn 1.0 into an integer and bytes
