@@ -13,6 +13,7 @@ package meridian
 // writers into the log, and lets their chain go on.
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -119,7 +120,7 @@ func (a *attempt) finish(ended error) (Position, error) {
 	position, err := a.position(), error(nil)
 	if a.assumptions() != nil {
 		position, err = a.confirm()
-	} else if !isFailedFetch {
+	} else if !isFailedFetch || isDisallowed(ended) {
 		err = a.check()
 	}
 	var why *Error
@@ -134,6 +135,11 @@ func (a *attempt) finish(ended error) (Position, error) {
 		return 0, errRunAgain
 	}
 	return 0, ended
+}
+
+// isDisallowed reports whether a call had no effect because of what it asked for.
+func isDisallowed(err error) bool {
+	return !errors.Is(err, ErrUnknown) && (errors.Is(err, ErrInvalid) || errors.Is(err, ErrForbidden))
 }
 
 // check returns nil if a run with nothing to commit stands.
@@ -212,9 +218,11 @@ func (a *attempt) commit() (Position, error) {
 	request.call.anchor = a.anchor
 	position, err := request.sendOnce(a.ctx)
 	a.anchor = request.call.anchor
-	isDisallowed := errors.Is(err, ErrInvalid) || errors.Is(err, ErrForbidden)
-	if isDisallowed && hidden != nil && (a.conditions != nil || a.updates != nil) {
-		// A pending value may be why.
+	// A stale value may be why, or a pending one.
+	if isDisallowed(err) && hidden == nil {
+		return 0, cmp.Or(a.check(), err)
+	}
+	if isDisallowed(err) && (a.conditions != nil || a.updates != nil) {
 		if _, err := a.confirm(); err != nil {
 			return 0, err
 		}

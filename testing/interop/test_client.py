@@ -4,6 +4,8 @@ import asyncio
 import contextlib
 import inspect
 import random
+import sys
+import threading
 from concurrent.futures import ThreadPoolExecutor
 
 import httpx
@@ -486,3 +488,21 @@ def test_a_bookmark_covers_a_crowd_of_writes_and_can_be_handed_on(demo, own):
         east.get(own)
     east.forget_bookmark()
     assert east.with_timeout(30).get(own) == {}
+
+
+def test_threads_that_share_an_attempt_lose_and_repeat_no_write(demo, own):
+    def body(attempt):
+        for key in keys:
+            attempt.write(update(key).add(n=1))
+        together = threading.Barrier(4)
+        list(pool.map(lambda at: (together.wait(), attempt.get(f"{own}x/{at}", "n")), range(4)))
+
+    keys, usual = [f"{own}{at}" for at in range(500)], sys.getswitchinterval()
+    with demo.client("east") as client, ThreadPoolExecutor(4) as pool:
+        sys.setswitchinterval(1e-6)
+        try:
+            for _ in range(3):
+                client.transact(body)
+        finally:
+            sys.setswitchinterval(usual)
+        assert client.read(keys).entities == {key: {"n": 3} for key in keys}

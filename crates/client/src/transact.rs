@@ -195,34 +195,35 @@ impl Client {
             attempt.pending.clear();
             let has_more = !transaction.writes.is_empty() || !transaction.conditions.is_empty();
             let assumption = attempt.assumed.assume(&mut transaction.reads);
-            match result {
-                Ok(_) if has_more => {}
+            let response = match &result {
+                Ok(_) if has_more => {
+                    attempt.commit(&mut transaction, assumption, &mut result).await?
+                }
                 // Its snapshot was dropped before it had finished reading.
                 Err(error)
-                    if attempt.lost_its_snapshot(&error) && !is_exhausted(attempt.deadline) =>
+                    if attempt.lost_its_snapshot(error) && !is_exhausted(attempt.deadline) =>
                 {
                     attempt.start_afresh();
                     continue;
                 }
                 _ if assumption.is_some() => {
-                    (transaction.conditions, transaction.writes) = Default::default()
+                    (transaction.conditions, transaction.writes) = Default::default();
+                    attempt.commit(&mut transaction, assumption, &mut result).await?
                 }
-                Ok(_) | Err(Error::Aborted(_) | Error::Declined { .. }) => {
-                    let holds = freshness == At::Recent || attempt.check(&transaction).await?;
-                    let position = attempt.snapshot.unwrap_or_default();
-                    if holds {
-                        return result.map(|value| Transacted { value, position, attempts });
-                    } else if is_exhausted(attempt.deadline) {
-                        return Err(Error::Contended {
-                            attempts,
-                            last: Outcome::Expired { position },
-                        });
-                    }
-                    continue;
+                Ok(_) | Err(Error::Aborted(_) | Error::Declined { .. }) => None,
+                Err(error) if is_disallowed(error) => None,
+                Err(_) => return Err(result.err().expect("it has failed")),
+            };
+            let Some(response) = response else {
+                let holds = freshness == At::Recent || attempt.check(&transaction).await?;
+                let position = attempt.snapshot.unwrap_or_default();
+                if holds {
+                    return result.map(|value| Transacted { value, position, attempts });
+                } else if is_exhausted(attempt.deadline) {
+                    return Err(Error::Contended { attempts, last: Outcome::Expired { position } });
                 }
-                Err(error) => return Err(error),
-            }
-            let response = attempt.commit(transaction, assumption, &mut result).await?;
+                continue;
+            };
             let read_again = response.says_read_again() || !attempt.assumed.0.is_empty();
             let Reply::Transact(outcome) = response.reply else { return Err(wrong_reply()) };
             was_rejected = matches!(outcome, Outcome::Rejected { .. });
@@ -404,34 +405,41 @@ impl Attempt {
         Ok(before == found(self))
     }
 
-    /// Sends the transaction of a run that gave `result`. If that is invalid or forbidden, a pending value
-    /// may be why. The error then becomes the result, and the answer is to a check of what the run read.
+    /// Sends the transaction of a run that gave `result`, and leaves only its reads and searches in `run`.
+    ///
+    /// If that is invalid or forbidden, a stale or a pending value may be why, so the error becomes the
+    /// result. The answer is then to a check of the pending values, or `None` if the run had none.
     async fn commit<T>(
         &mut self,
-        mut transaction: Transaction,
+        run: &mut Transaction,
         assumption: Option<Condition>,
         result: &mut Result<T, Error>,
-    ) -> Result<CallResponse, Error> {
-        self.keep_only(&transaction.reads);
+    ) -> Result<Option<CallResponse>, Error> {
+        self.keep_only(&run.reads);
+        let (reads, searches) = (run.reads.clone(), run.searches.clone());
+        let mut transaction =
+            std::mem::replace(run, Transaction { reads, searches, ..Default::default() });
         let call = |transaction| Call::Transact { idempotency_key: None, transaction };
-        let Some(assumption) = assumption else {
-            return self.client().call(call(transaction)).await;
-        };
-        let (reads, conditions) = (transaction.reads.clone(), vec![assumption.clone()]);
         if !transaction.writes.is_empty() || !transaction.conditions.is_empty() {
-            transaction.conditions.insert(0, assumption);
-            match self.client().call_assuming(call(transaction)).await {
-                Err(Error::Failed(why)) if matches!(why.code, Code::Invalid | Code::Forbidden) => {
-                    *result = Err(Error::Failed(why));
+            let answer = match assumption.clone() {
+                Some(assumption) => {
+                    transaction.conditions.insert(0, assumption);
+                    self.client().call_assuming(call(transaction)).await
                 }
-                answer => return answer,
+                None => self.client().call(call(transaction)).await,
+            };
+            match answer {
+                Err(error) if is_disallowed(&error) => *result = Err(error),
+                answer => return answer.map(Some),
             }
         }
+        let Some(assumption) = assumption else { return Ok(None) };
+        let (reads, conditions) = (std::mem::take(&mut run.reads), vec![assumption]);
         let check = Transaction { reads, conditions, ..Default::default() };
         match self.client().call_assuming(call(check)).await {
             // It writes nothing, so there is nothing to settle.
             Err(Error::Unknown { .. }) => Err(no_answer().into()),
-            answer => answer,
+            answer => answer.map(Some),
         }
     }
 
@@ -520,6 +528,11 @@ impl CachedRead {
             Some(_) => {}
         }
     }
+}
+
+/// Whether a call had no effect because of what it asked for.
+fn is_disallowed(error: &Error) -> bool {
+    matches!(error, Error::Failed(why) if matches!(why.code, Code::Invalid | Code::Forbidden))
 }
 
 fn covers(held: &Selection, wanted: &Selection) -> bool {

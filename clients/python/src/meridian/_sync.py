@@ -293,7 +293,8 @@ class Attempt(BaseAttempt):
     """One run of a transaction's function.
 
     Its reads are all from one snapshot, and are checked when it commits. Its writes are buffered
-    until then. Each read, condition and write sees the writes before it.
+    until then. Each read, condition and write sees the writes before it. Threads may share it, and
+    their calls then run one at a time.
     """
 
     _client: Client
@@ -306,7 +307,8 @@ class Attempt(BaseAttempt):
         self, entities: str | Iterable[str], attributes: str | Iterable[str] | None = None
     ) -> Snapshot:
         """A write to any attribute read is a conflict, so name only those that matter."""
-        return self._client._run(self._read(entities, attributes))
+        with self._lock:
+            return self._client._run(self._read(entities, attributes))
 
     def search(self, where: Where | None = None, text: str = "") -> list[str]:
         """The keys of all the entities that have one value of one attribute, in order.
@@ -314,4 +316,5 @@ class Attempt(BaseAttempt):
         That must be both indexed and transactional, and any other search is `Invalid`. It is a
         conflict if another transaction adds an entity to the result, or takes one out.
         """
-        return self._client._run(self._search(where, text))
+        with self._lock:
+            return self._client._run(self._search(where, text))

@@ -17,6 +17,7 @@ a transaction. That follows their writers into the log, and lets their chain go 
 """
 
 import copy
+import threading
 import time
 from collections import deque
 from collections.abc import Callable, Iterable, Iterator
@@ -105,6 +106,8 @@ class BaseAttempt:
         self._deadline = time.monotonic() + client._timeout
         self._runs, self._has_ended = 1, False
         self._anchor, self._is_pipelined = "", pipelined
+        self._lock = threading.RLock()
+        """A function may hand its attempt to other threads. Their calls take turns."""
         self._start(None, {})
 
     def require(self, condition: Condition) -> None:
@@ -112,13 +115,16 @@ class BaseAttempt:
 
         It is tested after the writes so far.
         """
-        self._require_unended()
-        self._pending.append(condition)
+        self._add(condition)
 
     def write(self, update: Update) -> None:
         """Adds a write, which applies after those so far."""
-        self._require_unended()
-        self._pending.append(update)
+        self._add(update)
+
+    def _add(self, step: Condition | Update) -> None:
+        with self._lock:
+            self._require_unended()
+            self._pending.append(step)
 
     def _end_run(self) -> Self:
         """Returns the attempt that goes on from this run, which the function's tasks do not hold.
@@ -126,7 +132,8 @@ class BaseAttempt:
         One that outlives the run, as after an exception in `gather`, must not read or write in the
         next, nor choose the snapshot that checks this one.
         """
-        successor, self._has_ended = copy.copy(self), True
+        with self._lock:
+            successor, self._has_ended = copy.copy(self), True
         return successor
 
     def _require_unended(self) -> None:
@@ -309,7 +316,7 @@ class BaseAttempt:
         if self._assumptions():
             if (yield from self._confirm()) is None:
                 return True
-        elif isinstance(error, DeclinedError) or not isinstance(error, Error):
+        elif isinstance(error, DeclinedError | Invalid | Denied) or not isinstance(error, Error):
             return not (yield from self._check())
         # The snapshot may have been dropped before the run had read it all.
         if not isinstance(error, TooOld) or error.kept is None:
@@ -390,8 +397,10 @@ class BaseAttempt:
         try:
             outcome = yield from self._deliver(prepared)
         except (Invalid, Denied):
-            # A pending value may be why.
+            # A pending value may be why, or a stale one.
             if own and (self._conditions or self._writes) and (yield from self._confirm()) is None:
+                return None
+            if not own and not (yield from self._check()):
                 return None
             raise
         if isinstance(outcome, Committed):
