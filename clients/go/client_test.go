@@ -75,6 +75,7 @@ func scripted(t *testing.T, answers ...scriptedAnswer) (*Client, func() []sentBo
 			must(0, json.NewDecoder(r.Body).Decode(&body))
 			next, sent = answers[len(sent)], append(sent, body)
 		}
+		w.Header().Set(directHeader, "1")
 		w.WriteHeader(next.status)
 		fmt.Fprintf(w, `{%s, "bookmark": "b", "stamp": "s%d"}`, next.fields, len(sent))
 	}))

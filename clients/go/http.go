@@ -13,6 +13,14 @@ import (
 // Every answer names its region, and a gateway refuses a request that names another.
 const regionHeader = "Meridian-Region"
 
+// An answer has this if its request kept the headers of markHop, which HTTP proxies remove.
+const directHeader = "meridian-direct"
+
+func markHop(header http.Header) {
+	header.Set("Connection", "keep-alive")
+	header.Set("Keep-Alive", directHeader)
+}
+
 // Any other error is a proxy's or a later release's, and leaves the outcome unknown.
 var codeByStatus = map[int]Code{
 	400: ErrInvalid, 401: ErrUnauthenticated, 403: ErrForbidden, 404: ErrInvalid, 405: ErrInvalid,
@@ -20,9 +28,18 @@ var codeByStatus = map[int]Code{
 }
 
 type answer struct {
-	status int
-	region string
-	body   []byte
+	status   int
+	region   string
+	isDirect bool
+	body     []byte
+}
+
+// leavesDoubt reports whether the send may have run, though the answer has this error.
+func (a answer) leavesDoubt(why *failure) bool {
+	if why.Code == ErrRefused || why.Code == ErrTooOld {
+		return !a.isDirect
+	}
+	return !why.isFinal()
 }
 
 // envelope is what any answer or event may have.
@@ -74,7 +91,8 @@ func (c *Client) exchange(ctx context.Context, url string, header http.Header, b
 	}
 	defer response.Body.Close()
 	text, err := io.ReadAll(response.Body)
-	return answer{response.StatusCode, response.Header.Get(regionHeader), text}, err
+	region, isDirect := response.Header.Get(regionHeader), response.Header.Get(directHeader) != ""
+	return answer{response.StatusCode, region, isDirect, text}, err
 }
 
 // probe finds out whether a gateway is running at all.

@@ -6,6 +6,8 @@ package meridian
 //   - A request gets a recent stamp from its gateway for each send, until one may have run. Every later
 //     send keeps that stamp, which names the only region that will take a plain write.
 //   - A refusal is about only the send that it answers, and ends no doubt about an earlier one.
+//   - An HTTP proxy may repeat a send, and pass on only the last answer. So a refusal that has come
+//     through one leaves doubt.
 
 import (
 	"cmp"
@@ -173,7 +175,7 @@ func (d *delivery) stampParts(ctx context.Context, to target) bool {
 func (d *delivery) take(got answer) bool {
 	d.why = "an answer could not be read"
 	if d.path == "writes" {
-		return d.takeResults(got.body)
+		return d.takeResults(got)
 	}
 	reflect.ValueOf(d.reply).Elem().SetZero()
 	d.isAnswered = json.Unmarshal(got.body, d.reply) == nil
@@ -191,6 +193,7 @@ func (d *delivery) post(ctx context.Context, to target, path string, body []byte
 	defer time.AfterFunc(probeEvery, func() { abandon(d.client.supervise(sending, to, maySkip)) }).Stop()
 
 	header := to.credentials.header()
+	markHop(header)
 	if d.region != "" {
 		header.Set(regionHeader, d.region)
 	}
@@ -211,7 +214,7 @@ func (d *delivery) post(ctx context.Context, to target, path string, body []byte
 	it := got.open()
 	if it.Error != nil {
 		d.takeError(to, got.status, it.Error)
-		return got, envelope{}, it.Error.Code == ErrUnknown
+		return got, envelope{}, got.leavesDoubt(it.Error)
 	}
 	to.route.keepStamp(to.gateway, stamp{it.Stamp, got.region, time.Now()})
 	return got, it, true

@@ -85,10 +85,10 @@ type writeResult struct {
 }
 
 // takeResults leaves open those of many writes that are to be sent again.
-func (d *delivery) takeResults(body []byte) bool {
+func (d *delivery) takeResults(got answer) bool {
 	var reply struct{ Results []writeResult }
 	sent, stuck := d.open(), 0
-	if json.Unmarshal(body, &reply) != nil || len(reply.Results) != len(sent) {
+	if json.Unmarshal(got.body, &reply) != nil || len(reply.Results) != len(sent) {
 		return false
 	}
 	// If the bookmark was good, a write that is invalid now was invalid in every send.
@@ -102,6 +102,7 @@ func (d *delivery) takeResults(body []byte) bool {
 			continue
 		}
 		d.why, it.keepsStamp = why.Message, true
+		it.mayHaveRun = it.mayHaveRun || got.leavesDoubt(why)
 		if why.isForgottenID() {
 			d.noteForgotten(it, why)
 		}
@@ -109,7 +110,6 @@ func (d *delivery) takeResults(body []byte) bool {
 		switch {
 		case !why.isFinal():
 			d.retryAfter = max(d.retryAfter, why.retryAfter())
-			it.mayHaveRun = it.mayHaveRun || why.Code != ErrRefused
 		case it.takesNewStamp() && restamps < mostRestamps:
 			d.restamps = restamps + 1
 		case it.mayHaveRun && !endsDoubt:

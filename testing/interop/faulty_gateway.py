@@ -15,6 +15,8 @@ from stubs import messages
 
 FRAME = struct.Struct("<IQ")
 """The length of the body, and the tag."""
+DIRECT = b"meridian-direct: 1\r\n"
+"""A gateway says this if no HTTP proxy has handled the request."""
 ERRORS = {
     "invalid": (400, "invalid"),
     "too_old": (410, "too_old"),
@@ -96,7 +98,7 @@ class _Handler(BaseHTTPRequestHandler):
         def error(name: str, **fields: int) -> bytes:
             status, code = ERRORS[name]
             text = json.dumps({"error": {"code": code, "message": name, **fields}})
-            return f"HTTP/1.0 {status} {name}\r\n\r\n{text}".encode()
+            return f"HTTP/1.0 {status} {name}\r\n".encode() + DIRECT + b"\r\n" + text.encode()
 
         self.answer(Call(kind, forward, error, lambda it: b'"pending":[{' in it))
 

@@ -29,14 +29,16 @@ from meridian import (
     update,
 )
 from meridian._forgotten import StreamSearch
-from meridian._resend import Answer, Broken, Send
+from meridian._resend import DIRECT_HEADER, Answer, Broken, Send
 
 from harness import PATIENCE, a_random_moment, eventually, repeating, settled
 from servers import Proxy, certified
 
+AS_A_GATEWAY = [(DIRECT_HEADER, "1")]
+
 
 def error(status, code):
-    return status, [], json.dumps({"error": {"code": code, "message": code}}).encode()
+    return status, AS_A_GATEWAY, json.dumps({"error": {"code": code, "message": code}}).encode()
 
 
 def writes(client, entity):
@@ -318,8 +320,8 @@ def test_a_first_send_that_is_too_old_is_given_a_new_stamp(demo, own, call):
             return forward()
         stale = {"error": {"code": "too_old", "message": "", "look_after": 0}}
         if call == "write":
-            return 410, [], json.dumps(stale).encode()
-        return 200, [], json.dumps({"results": [stale], "bookmark": ""}).encode()
+            return 410, AS_A_GATEWAY, json.dumps(stale).encode()
+        return 200, AS_A_GATEWAY, json.dumps({"results": [stale], "bookmark": ""}).encode()
 
     paths, change = [], update(own).set(n=1)
     with Proxy(demo.url(), meddle) as proxy:

@@ -16,7 +16,7 @@ from typing import Any
 import pytest
 from meridian import update
 
-from faulty_gateway import Call, CutShort, FaultyGateway, Meddle
+from faulty_gateway import DIRECT, Call, CutShort, FaultyGateway, Meddle
 from harness import BINARY, PATIENCE, Cluster, Port, eventually, settled
 from tools import go
 
@@ -227,6 +227,55 @@ def test_refusals_alone_leave_no_doubt(scene: Scene, own: str) -> None:
     assert scene.history(own) == {}
 
 
+def send_one(client: Driver, kind: str, key: str) -> Any:
+    orders: dict[str, Callable[[], Any]] = {
+        "write": lambda: client.write(key, n=1),
+        "writes": lambda: client.do("write_many", writes=[{"entity": key, "set": {"n": 1}}]),
+        "transact": lambda: client.transact(["add", key, "n", 1]),
+    }
+    return orders[kind]()
+
+
+# No HTTP proxy sees the calls of the Rust client, which are inside its session.
+@pytest.mark.parametrize("command", ["go", "python"], indirect=True)
+@pytest.mark.parametrize("kind", ["write", "writes"])
+def test_a_write_that_a_proxy_repeats_abroad_runs_once(scene: Scene, own: str, kind: str) -> None:
+    """Only after the repeat does the proxy lead to the west, and only for one more write."""
+
+    def choose(call: Call) -> bytes:
+        is_first = call.kind == kind and not sends
+        if is_first:
+            call.forward()
+            proxy.upstream = scene.direct("west-1")
+        answer = call.forward()
+        if call.kind == kind:
+            sends.append(call)
+            proxy.upstream = scene.direct("west-1" if is_first else "east-1")
+        return answer
+
+    sends: list[Call] = []
+    proxy = scene.stack.enter_context(FaultyGateway(scene.direct("east-1"), choose))
+    send_one(scene.client(proxy.address), kind, own)
+    assert [*scene.history(own).values()] == [1]
+
+
+@pytest.mark.parametrize("command", ["go", "python"], indirect=True)
+@pytest.mark.parametrize("kind", ["write", "writes", "transact"])
+@pytest.mark.parametrize("refusal", ["overloaded", "too_old"])
+def test_a_refusal_that_a_proxy_passes_on_leaves_doubt(
+    scene: Scene, own: str, kind: str, refusal: str
+) -> None:
+    def run_and_refuse_the_repeat(call: Call) -> bytes:
+        call.forward()
+        fields = {"look_after": 0} if refusal == "too_old" else {"retry_after_ms": 200_000}
+        return call.error(refusal, **fields).replace(DIRECT, b"")
+
+    scripts: dict[str, Any] = {kind: Script(then=run_and_refuse_the_repeat)}
+    client = scene.client(scene.faulty(**scripts))
+    assert failure(lambda: send_one(client, kind, own)) == "unknown"
+    assert [*scene.history(own).values()] == [1]
+
+
 def test_a_stale_stamp_is_replaced(scene: Scene, own: str) -> None:
     script = Script(lambda call: call.error("too_old", look_after=0))
     assert {scene.client(scene.faulty(write=script)).write(own, n=1): 1} == scene.history(own)
@@ -313,6 +362,14 @@ def test_a_transaction_that_fails_writes_nothing(scene: Scene, own: str) -> None
 def test_a_run_that_read_a_stale_value_is_run_again(scene: Scene, own: str, step: list) -> None:
     steps = ["get", own, "n"], ["overtake", own, "n", 5], [step[0], own, "n", *step[1:]]
     assert scene.client().transact(*steps) == {"seen": [5, 5], "runs": 2}
+
+
+@pytest.mark.parametrize("step", [["get", "", "n"], ["set", "", "n", 1]], ids=["read", "commit"])
+def test_a_stale_run_that_is_invalid_is_run_again(scene: Scene, own: str, step: list) -> None:
+    """Only the run that misses the write gets as far as the empty key."""
+    client, stale = scene.client(), (["expect", own, "n", None], ["overtake", own, "n", 5])
+    assert failure(lambda: client.transact(*stale, step)) == "aborted"
+    assert failure(lambda: client.transact(["get", own, "n"], step)) == "invalid"
 
 
 @pytest.mark.parametrize("pipelined", [False, True], ids=["turns", "chains"])

@@ -14,7 +14,7 @@ from typing import Any, Generic, Self, TypeVar
 import httpx
 
 from ._errors import Invalid
-from ._resend import REGION_HEADER, Answer, Broken, PreparedRequest, Writes, Written
+from ._resend import DIRECT_HEADER, REGION_HEADER, Answer, Broken, PreparedRequest, Writes, Written
 from ._search import EntityPage, Where, encode_where, parse_hits, parse_scan
 from ._session import Credentials, Session, this_process
 from ._types import (
@@ -44,7 +44,8 @@ def broken(error: Exception) -> Broken:
 
 
 def answered(response: httpx.Response) -> Answer:
-    return Answer(response.status_code, response.content, response.headers.get(REGION_HEADER))
+    region, is_direct = response.headers.get(REGION_HEADER), DIRECT_HEADER in response.headers
+    return Answer(response.status_code, response.content, region, is_direct)
 
 
 def claimed_holder(token: str) -> str | None:
