@@ -17,7 +17,7 @@ pub struct SearchRead {
     pub position: Position,
     /// Of all pages, in any order.
     pub hits: Vec<Key>,
-    /// No other entity counts. A gateway sets it from the token, as it did for the search.
+    /// No other entity counts. Only the records of release 0.2.0 have prefixes here.
     pub key_scope: KeyScope,
     /// Only a gateway sets this.
     #[doc(hidden)]

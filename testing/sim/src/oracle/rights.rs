@@ -17,9 +17,6 @@ impl Oracle {
         match (&mut call, token.map(SimToken::rights)) {
             (Call::Transact { transaction, .. }, Some(rights)) => {
                 transaction.key_scope = KeyScope::Prefixes(rights.write[..].into());
-                for search in &mut transaction.searches {
-                    search.key_scope = KeyScope::Prefixes(rights.read[..].into());
-                }
             }
             (Call::Search { search, .. }, Some(rights)) => {
                 search.key_scope = KeyScope::Prefixes(rights.read[..].into());
