@@ -124,6 +124,7 @@ impl Gateway {
             {
                 None
             }
+            Call::Transact { .. } if task.needs_latest => return None,
             // If the head has just leapt, a pre-read from a moment ago could already have expired.
             Call::Transact { transaction, .. } => {
                 transaction.positions().chain([self.view.fresh_from()]).max()
@@ -245,7 +246,9 @@ impl Gateway {
                 let plan = reading::plan_verify(&self.cluster, verify_id, floors);
                 return self.ask(now, task, at, plan);
             }
-            (QueryError::TooLarge, Call::Transact { .. }) => return self.propose(now, task, None),
+            (QueryError::TooLarge, Call::Transact { .. }) => {
+                return self.on_large_inputs(now, task);
+            }
             (error @ QueryError::TooLarge, _) => return Err(Error::invalid(error.to_string())),
             (error, _) => return Err(unavailable(&error.to_string())),
         };
@@ -291,6 +294,18 @@ impl Gateway {
         }
     }
 
+    /// A transaction with no pre-read is invalid for good. But a write that has been acked may have
+    /// shrunk its inputs, so that needs a pre-read that has every such write.
+    fn on_large_inputs(&mut self, now: Instant, task: &mut Task) -> TaskResult {
+        if std::mem::replace(&mut task.needs_latest, true) {
+            return self.propose(now, task, None);
+        }
+        self.abandon(task);
+        self.end_admission(task);
+        task.stage = TaskStage::Waiting(Freshness::Unknown);
+        self.start(now, task)
+    }
+
     fn assemble(
         &mut self,
         now: Instant,
@@ -317,8 +332,10 @@ impl Gateway {
         let page = |call, after| PageCursor::next(call, source, at, after);
         let reply = match (&mut task.call, plan) {
             (Call::Transact { transaction, .. }, ReadPlan::Get { parts, .. }) => {
-                let pre_read = pre_read::gather(transaction, at, &parts, answers)?;
-                return self.propose(now, task, pre_read);
+                return match pre_read::gather(transaction, at, &parts, answers)? {
+                    None => self.on_large_inputs(now, task),
+                    pre_read => self.propose(now, task, pre_read),
+                };
             }
             (Call::Read { entities, .. }, ReadPlan::Get { parts, .. }) => {
                 let states = reading::entities(&parts, answers)?;

@@ -22,7 +22,7 @@ impl Gateway {
             return Ok(self.give_stamp());
         }
         self.view.require_log(task.bookmark.log)?;
-        let at = self.snapshot_wanted(&task.call)?;
+        let at = if task.needs_latest { At::Latest } else { self.snapshot_wanted(&task.call)? };
         let is_write = task.call.ack().is_some()
             || matches!(task.call, Call::Transact { .. } | Call::Import { .. });
         match task.call.ack() {

@@ -95,6 +95,22 @@ impl TestGateway {
         sent
     }
 
+    /// A hub says that the barriers that were `sent` are folded, and that the log is at `head`.
+    pub(crate) fn pass_barriers(&mut self, sent: &Sent, mut head: CertifierProgress) {
+        let submitted = sent.all.iter().flat_map(|(_, message)| match message {
+            Message::Submit(_, all) => &all[..],
+            _ => &[],
+        });
+        let barriers = submitted.filter_map(|it| match it {
+            Submission::Barrier(id) => Some(*id),
+            Submission::Proposal(_) => None,
+        });
+        let block = SealedBlock { number: BlockNumber(1), ..SealedBlock::default() };
+        head.generations.push(block);
+        self.hear(HUB, Message::Progress(head));
+        self.hear(HUB, Message::BarrierPassed(barriers.collect(), block));
+    }
+
     /// What a hub that hears this usage would grant, if the gateway has just `sent` its demand.
     pub(crate) fn grant(
         &mut self,

@@ -11,6 +11,7 @@ mod memory;
 mod overload;
 mod pauses;
 mod positions;
+mod pre_reads;
 mod premises;
 mod quotas;
 mod resharding;
