@@ -108,7 +108,8 @@ impl ReadArgs {
     meridian search status=held status=late 'eta<1800000000' --sort eta -a eta --count --limit 10")]
 pub(crate) struct SearchArgs {
     /// Values of indexed attributes, bounds (< <= > >=) of ordered ones, and words of text ones.
-    /// All must match, but an attribute that is given several values may have any of them
+    /// All must match, but an attribute that is given several values may have any of them.
+    /// A value is read as JSON if it can be, and otherwise as a string
     #[arg(required_unless_present = "sort", value_name = "ATTRIBUTE=VALUE|WORD")]
     #[arg(value_parser = syntax::term)]
     terms: Vec<SearchTermArg>,

@@ -1,5 +1,6 @@
 //! How values, conditions and writes are written in arguments.
 //!
+//! Every `NAME OP VALUE` is divided by [`clause`], so the same text means the same in each command.
 //! In `ENTITY.ATTRIBUTE` the attribute follows the last dot. What cannot be written here can be
 //! given to `transact` as JSON.
 
@@ -13,31 +14,120 @@ use meridian_model::{
 
 type Parsed<T> = Result<T, String>;
 
-/// JSON if it is JSON, and otherwise a string. `null` is `None`.
-fn value(text: &str) -> Parsed<Option<Value>> {
-    if serde_json::from_str::<serde::de::IgnoredAny>(text).is_err() {
-        return Ok(Some(text.into()));
+const SIGNS: [char; 4] = ['=', '!', '<', '>'];
+
+#[derive(Clone, Copy, PartialEq)]
+enum Operator {
+    /// `=`, which sets or compares.
+    Is,
+    /// `==`, which only compares.
+    Equals,
+    NotEquals,
+    LessThan,
+    AtMost,
+    GreaterThan,
+    AtLeast,
+}
+
+/// `NAME OP VALUE`, without the spaces around each part.
+struct Clause<'a> {
+    name: String,
+    operator: Operator,
+    operand: &'a str,
+}
+
+/// `None` if the text has no operator. A name in JSON's quotes may have any character.
+fn clause(text: &str) -> Parsed<Option<Clause<'_>>> {
+    let mut strings = serde_json::Deserializer::from_str(text).into_iter::<String>();
+    let quoted = strings.next().and_then(Result::ok);
+    let after = text[quoted.as_ref().map_or(0, |_| strings.byte_offset())..].trim_start();
+    let Some(sign) = after.find(['=', '<', '>']) else { return Ok(None) };
+    // So that `+=` and its like are refused, and not taken for the end of a name.
+    let bare = after[..sign].trim_end_matches(['!', '+', '-', '*', '/', ':', '~', '^']);
+    let rest = &after[bare.len()..];
+    let operand = after[sign..].trim_start_matches(SIGNS);
+    let operator = match &rest[..rest.len() - operand.len()] {
+        "=" => Operator::Is,
+        "==" => Operator::Equals,
+        "!=" => Operator::NotEquals,
+        "<" => Operator::LessThan,
+        "<=" => Operator::AtMost,
+        ">" => Operator::GreaterThan,
+        ">=" => Operator::AtLeast,
+        other => return Err(no_operator(other)),
+    };
+    let is_pattern = operand.starts_with('~') && !operand.starts_with("~/");
+    let (bare, operand) = (bare.trim(), operand.trim());
+    if is_pattern || operand.starts_with(SIGNS) || bare.ends_with('!') {
+        return Err(no_operator("that"));
     }
-    json::parse_value(text).map_err(|error| error.message)
+    match (quoted, bare) {
+        (None, "") => Err("a name must come before the operator, in the same argument".into()),
+        (None, name) => Ok(Some(Clause { name: name.into(), operator, operand })),
+        (Some(name), "") => Ok(Some(Clause { name, operator, operand })),
+        (Some(_), _) => Err("quotes must enclose all that comes before the operator".into()),
+    }
 }
 
-fn present(text: &str) -> Parsed<Value> {
-    value(text)?.ok_or_else(|| "null will not do here".into())
+fn no_operator(signs: &str) -> String {
+    format!(
+        "{signs} is not an operator; put a name or a value that has such signs in double quotes"
+    )
 }
 
-fn sides<'a>(text: &'a str, shape: &str) -> Parsed<(&'a str, &'a str)> {
-    text.split_once('=').ok_or_else(|| format!("expected {shape}"))
+impl Clause<'_> {
+    /// JSON if it is JSON, and otherwise a string. `null` is `None`.
+    fn value(&self) -> Parsed<Option<Value>> {
+        let text = self.operand;
+        if serde_json::from_str::<serde::de::IgnoredAny>(text).is_ok() {
+            return json::parse_value(text).map_err(|error| error.message);
+        }
+        let is_equality = matches!(self.operator, Operator::Is | Operator::Equals);
+        if text.is_empty() && !is_equality {
+            return Err("a value must follow the operator, in the same argument".into());
+        }
+        if resembles_json(text) {
+            // Postcodes and telephone numbers are everyday strings, and `.5` is not.
+            let is_code = text.bytes().all(|it| it.is_ascii_digit());
+            let is_fraction = text.contains('.') && text.parse::<f64>().is_ok();
+            let advice =
+                format!("write it as JSON does, or as {text:?} with the quotes for a string");
+            if is_fraction || !(is_equality || is_code) {
+                return Err(format!("{text} has two readings; {advice}"));
+            }
+            crate::output::note(format_args!("note: {text} is taken as a string; {advice}"));
+        }
+        Ok(Some(text.into()))
+    }
+
+    fn present(&self) -> Parsed<Value> {
+        self.value()?.ok_or_else(|| "null will not do here".into())
+    }
+}
+
+/// Whether text that is not JSON is another language's number, constant or quoted string.
+fn resembles_json(text: &str) -> bool {
+    let digits = text.replace([',', '_', '\''], "").replace('\u{2212}', "-");
+    digits.parse::<f64>().is_ok()
+        || ["true", "false", "null"].iter().any(|it| it.eq_ignore_ascii_case(text))
+        || text.starts_with(['"', '\'', '\u{201c}', '\u{2018}'])
+}
+
+/// A clause whose operator is `=`.
+fn assignment<'a>(text: &'a str, shape: &str) -> Parsed<Clause<'a>> {
+    let found = clause(text)?.filter(|it| it.operator == Operator::Is);
+    found.ok_or_else(|| format!("expected {shape}"))
 }
 
 fn field(text: &str) -> Parsed<Field> {
-    let (entity, attribute) = text.trim().rsplit_once('.').ok_or("expected ENTITY.ATTRIBUTE")?;
+    let (entity, attribute) = text.rsplit_once('.').ok_or("expected ENTITY.ATTRIBUTE")?;
     Ok(Field::new(entity, attribute))
 }
 
 /// `ATTRIBUTE=VALUE`.
 pub(super) fn change(text: &str) -> Parsed<(Name, Option<Value>)> {
-    let (name, new) = sides(text, "ATTRIBUTE=VALUE")?;
-    Ok((name.into(), value(new)?))
+    let clause = assignment(text, "ATTRIBUTE=VALUE")?;
+    Ok((clause.name.as_str().into(), clause.value()?))
 }
 
 #[derive(Clone, Debug, PartialEq)]
@@ -48,18 +138,17 @@ pub(super) enum SearchTermArg {
 }
 
 pub(super) fn term(text: &str) -> Parsed<SearchTermArg> {
-    let Some((name, rest)) = text.find(['=', '<', '>']).map(|at| text.split_at(at)) else {
-        return Ok(SearchTermArg::Words(text.into()));
+    let Some(clause) = clause(text)? else { return Ok(SearchTermArg::Words(text.into())) };
+    let (name, value) = (clause.name.as_str().into(), clause.present());
+    let filter = match clause.operator {
+        Operator::Is | Operator::Equals => return Ok(SearchTermArg::Equals(name, value?)),
+        Operator::NotEquals => return Err("a search has no !=; name the values to find".into()),
+        Operator::LessThan => Filter::LessThan,
+        Operator::AtMost => Filter::AtMost,
+        Operator::GreaterThan => Filter::GreaterThan,
+        Operator::AtLeast => Filter::AtLeast,
     };
-    let bound = |sign_bytes: usize| present(rest[sign_bytes..].trim());
-    let filter = match rest.as_bytes() {
-        [b'<', b'=', ..] => Filter::AtMost(bound(2)?),
-        [b'>', b'=', ..] => Filter::AtLeast(bound(2)?),
-        [b'<', ..] => Filter::LessThan(bound(1)?),
-        [b'>', ..] => Filter::GreaterThan(bound(1)?),
-        _ => return Ok(SearchTermArg::Equals(name.into(), present(&rest[1..])?)),
-    };
-    Ok(SearchTermArg::Bound(name.trim().into(), filter))
+    Ok(SearchTermArg::Bound(name, filter(value?)))
 }
 
 /// `CLIENT:SEQUENCE`.
@@ -73,7 +162,7 @@ pub(super) fn idempotency_key(text: &str) -> Parsed<IdempotencyKey> {
 /// `ENTITY.ATTRIBUTE@POSITION`, or `ENTITY.*@POSITION`.
 pub(super) fn read(text: &str) -> Parsed<Read> {
     let (seen, position) = seen_at(text).ok_or("expected ENTITY.ATTRIBUTE@POSITION")?;
-    let Field { entity, attribute } = field(seen)?;
+    let Field { entity, attribute } = field(seen.trim())?;
     let attributes = if attribute == "*" { Selection::All } else { Selection::only([attribute]) };
     Ok(Read { entity, attributes, position })
 }
@@ -82,32 +171,30 @@ pub(super) fn read(text: &str) -> Parsed<Read> {
 pub(super) fn search(text: &str) -> Parsed<SearchRead> {
     const SHAPE: &str = "ATTRIBUTE=VALUE@POSITION";
     let (seen, position) = seen_at(text).ok_or_else(|| format!("expected {SHAPE}"))?;
-    let (attribute, wanted) = sides(seen, SHAPE)?;
-    Ok(SearchRead::new(attribute.into(), present(wanted)?, position, Vec::new()))
+    let SearchTermArg::Equals(attribute, wanted) = term(seen)? else {
+        return Err(format!("expected {SHAPE}"));
+    };
+    Ok(SearchRead::new(attribute, wanted, position, Vec::new()))
 }
 
 fn seen_at(text: &str) -> Option<(&str, Position)> {
     let (seen, at) = text.rsplit_once('@')?;
-    Some((seen, Position(at.parse().ok()?)))
+    Some((seen, Position(at.trim().parse().ok()?)))
 }
 
 /// `ENTITY.ATTRIBUTE`, a comparison, and a value.
 pub(super) fn condition(text: &str) -> Parsed<Condition> {
     const SHAPE: &str = "expected ENTITY.ATTRIBUTE, one of = != < <= > >=, and a value";
-    let (subject, rest) = text.split_at(text.find(['=', '!', '<', '>']).ok_or(SHAPE)?);
-    let (comparison, operand) = ["==", "!=", "<=", ">=", "=", "<", ">"]
-        .into_iter()
-        .find_map(|comparison| Some((comparison, rest.strip_prefix(comparison)?.trim())))
-        .ok_or(SHAPE)?;
-    let test = match comparison {
-        "!=" => value(operand)?.map_or(Test::Present, Test::NotEquals),
-        "<" => Test::LessThan(present(operand)?),
-        "<=" => Test::AtMost(present(operand)?),
-        ">" => Test::GreaterThan(present(operand)?),
-        ">=" => Test::AtLeast(present(operand)?),
-        _ => value(operand)?.map_or(Test::Absent, Test::Equals),
+    let clause = clause(text)?.ok_or(SHAPE)?;
+    let test = match clause.operator {
+        Operator::Is | Operator::Equals => clause.value()?.map_or(Test::Absent, Test::Equals),
+        Operator::NotEquals => clause.value()?.map_or(Test::Present, Test::NotEquals),
+        Operator::LessThan => Test::LessThan(clause.present()?),
+        Operator::AtMost => Test::AtMost(clause.present()?),
+        Operator::GreaterThan => Test::GreaterThan(clause.present()?),
+        Operator::AtLeast => Test::AtLeast(clause.present()?),
     };
-    Ok(Condition::Test(field(subject)?, test))
+    Ok(Condition::Test(field(&clause.name)?, test))
 }
 
 /// A key, or `[ENTITY.ATTRIBUTE]` for the entity whose key that attribute holds.
@@ -118,23 +205,23 @@ fn target(text: &str) -> Parsed<WriteTarget> {
     }
 }
 
-fn edit(text: &str, operand: impl FnOnce(&str) -> Parsed<Edit>) -> Parsed<WriteIntent> {
-    let (written, rest) = sides(text, "ENTITY.ATTRIBUTE=...")?;
-    let Field { entity, attribute } = field(written)?;
-    let (target, edits) = (target(&entity)?, vec![(attribute, operand(rest)?)]);
+fn edit(text: &str, operand: impl FnOnce(&Clause) -> Parsed<Edit>) -> Parsed<WriteIntent> {
+    let clause = assignment(text, "ENTITY.ATTRIBUTE=...")?;
+    let Field { entity, attribute } = field(&clause.name)?;
+    let (target, edits) = (target(&entity)?, vec![(attribute, operand(&clause)?)]);
     Ok(WriteIntent { target, remove: false, edits })
 }
 
 pub(super) fn set(text: &str) -> Parsed<WriteIntent> {
-    edit(text, |new| Ok(value(new)?.map_or(Edit::Remove, Edit::Set)))
+    edit(text, |new| Ok(new.value()?.map_or(Edit::Remove, Edit::Set)))
 }
 
 pub(super) fn add(text: &str) -> Parsed<WriteIntent> {
-    edit(text, |amount| present(amount).map(Edit::Add))
+    edit(text, |amount| amount.present().map(Edit::Add))
 }
 
 pub(super) fn copy(text: &str) -> Parsed<WriteIntent> {
-    edit(text, |source| field(source).map(Edit::Copy))
+    edit(text, |source| field(source.operand).map(Edit::Copy))
 }
 
 pub(super) fn remove(text: &str) -> Parsed<WriteIntent> {
@@ -146,6 +233,46 @@ mod tests {
     use meridian_client::{update, update_from, when};
 
     use super::*;
+
+    fn value(text: &str) -> Parsed<Option<Value>> {
+        change(&format!("a={text}")).map(|(_, value)| value)
+    }
+
+    #[test]
+    fn the_same_text_has_the_same_name_and_value_in_every_command() {
+        for (text, meant) in [
+            ("s = held ", Value::from("held")),
+            ("s= 1", 1.into()),
+            (r#"s = " =x""#, " =x".into()),
+            ("s=+4412345", "+4412345".into()),
+            ("s=~/a!", "~/a!".into()),
+            ("s=-1", (-1).into()),
+        ] {
+            assert_eq!(change(text), Ok(("s".into(), Some(meant.clone()))));
+            assert_eq!(term(text), Ok(SearchTermArg::Equals("s".into(), meant.clone())));
+            let seen = SearchRead::new("s".into(), meant.clone(), Position(7), Vec::new());
+            assert_eq!(search(&format!("{text}@7")), Ok(seen));
+            let text = format!("a!b.{text}");
+            assert_eq!(set(&text), Ok(update("a!b").set("s", meant.clone()).into()));
+            assert_eq!(condition(&text), Ok(when("a!b", "s").equals(meant)));
+        }
+        assert_eq!(term("s==held"), term("s=held"));
+        assert_eq!(change(r#""a<b+" = 1"#), Ok(("a<b+".into(), Some(1.into()))));
+        assert_eq!(term("fish!"), Ok(SearchTermArg::Words("fish!".into())));
+    }
+
+    #[test]
+    fn what_is_not_understood_is_refused_by_every_command() {
+        let texts = "n!==1|n===1|n<>0|n=>1|n=<1|n=!1|n> =1|n! =1|n+=1|n:=1|n=~x|n>|n>.5|n=.5|n=5.|\
+                     n>+5|n<1,000|n!=NULL|n!='x'";
+        for text in texts.split('|') {
+            let field = format!("a.{text}");
+            assert!(change(text).is_err() && term(text).is_err(), "{text}");
+            assert!(set(&field).is_err() && condition(&field).is_err(), "{text}");
+        }
+        assert!(change("n==1").is_err() && change("n>=1").is_err() && set("a.n!=1").is_err());
+        assert!(term("n!=1").is_err() && term("=").is_err() && search("n>=1@7").is_err());
+    }
 
     #[test]
     fn a_value_is_json_or_else_a_string() {
