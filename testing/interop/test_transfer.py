@@ -3,6 +3,7 @@
 import json
 import os
 import subprocess
+import threading
 import zipfile
 from datetime import datetime
 from decimal import Decimal
@@ -11,11 +12,13 @@ from pathlib import Path
 from typing import Any
 
 import duckdb
+import httpx
 import pyarrow as pa
 import pyarrow.parquet as pq
 import pytest
 from meridian import remove, update
 
+from faulty_gateway import Call, FaultyGateway
 from harness import BINARY, PATIENCE, Cluster, Process, eventually, repeating, state
 from test_docs import examples
 
@@ -114,7 +117,7 @@ def test_parquet_types_keep_their_meaning(demo: Cluster, own: str) -> None:
         "DATE '1969-12-31'": "1969-12-31",
         "TIME '10:30:00.25'": "10:30:00.250",
         "TIMESTAMP '2013-01-01 10:00:00'": "2013-01-01T10:00:00",
-        "TIMESTAMPTZ '2013-01-01 10:00:00+02'": "2013-01-01T08:00:00Z",
+        "TIMESTAMPTZ '2013-01-01 10:00:00+02'": "2013-01-01T08:00:00.000000000Z",
         "TIMESTAMP_NS '2013-01-01 10:00:00.123456789'": "2013-01-01T10:00:00.123456789",
         "(-0.05)::DECIMAL(9, 2)": -0.05,
         "123456789012345678::DECIMAL(18, 0)": 123456789012345678,
@@ -222,7 +225,7 @@ def test_a_killed_import_goes_on_and_writes_each_row_once_in_order(
     )
 
     def acked() -> int:
-        notes = [file.read_text() for file in tmp_path.glob("state/meridian/*")]
+        notes = [file.read_text() for file in tmp_path.glob("state/meridian/*.json")]
         return sum(sum(json.JSONDecoder().raw_decode(it)[0]["acked"]) for it in notes if it)
 
     with Cluster.alone(tmp_path / "alone") as cluster:
@@ -243,3 +246,66 @@ def test_a_killed_import_goes_on_and_writes_each_row_once_in_order(
             if entry.position >= done["position"]:
                 break
         assert written == {str(key): list(range(key, rows, keys)) for key in range(keys)}
+
+
+def kill_with_rows_in_flight(cluster: Cluster, *words: str) -> None:
+    """Of an import's first 32 calls, every other takes effect, and none is answered."""
+    calls, lock, killed = list[Call](), threading.Lock(), threading.Event()
+
+    def hold(call: Call) -> None:
+        with lock:
+            if len(calls) % 2 and not killed.is_set():
+                call.forward()
+            calls.append(call)
+        killed.wait()
+
+    file = Path("proxied.toml")
+    with FaultyGateway(cluster.url(), writes=hold, transact=hold) as proxy:
+        text = cluster.file.read_text().replace(proxy.upstream, proxy.address)
+        for nth, url in enumerate(cluster.gateways("east")[1:]):
+            # Another spelling of the proxy's address, since no two nodes may have the same.
+            spelling = proxy.address.replace(":", ":" + "0" * (nth + 1))
+            text = text.replace(url.removeprefix("http://"), spelling)
+        file.write_text(text)
+        with Process([BINARY, *words, "--cluster", file], Path("import.log")):
+            eventually("each partition has sent a call", lambda: len(calls) >= 32)
+        with lock:
+            killed.set()
+
+
+@pytest.mark.parametrize("attribute", ["plain", "slot"])
+@pytest.mark.parametrize("change", ["region", "forgotten"])
+def test_a_resumed_import_undoes_no_newer_write(
+    demo: Cluster, own: str, attribute: str, change: str
+) -> None:
+    Path("a.csv").write_text(f"id,{attribute}\n" + "".join(f"{n},old\n" for n in range(600)))
+    words, client = ["import", "a.csv", "--key=id", f"--prefix={own}"], demo.client()
+    began = client.read("any", latest=True).position
+    kill_with_rows_in_flight(demo, *words)
+    arrived = set(values(demo, own))
+    assert 0 < len(arrived) < 600
+    client.write_if([], [update(own + key).set({attribute: "new"}) for key in arrived])
+    for entry in client.watch(after=began, prefix=own) if change == "forgotten" else []:
+        if entry.writes[0].set[attribute] == "new":
+            break
+        # Settling a client's ids makes the cluster forget them.
+        stamp = httpx.post(f"{demo.url()}/v1/stamp", json={}, timeout=PATIENCE).json()["stamp"]
+        id = {"client": entry.id[0], "sequence": 10**6, "settled_below": 10**6, "stamp": stamp}
+        write = {"entity": entry.writes[0].entity, "set": {"other": None}}
+        call, body = ("write", write) if attribute == "plain" else ("transact", {"writes": [write]})
+        if entry.id[1] == 1:
+            url = f"{demo.url()}/v1/{call}"
+            httpx.post(url, json=body | {"id": id}, timeout=PATIENCE).raise_for_status()
+    demo.run(*words, *(["--region=west"] if change == "region" else []))
+    expected = {str(n): {attribute: "new" if str(n) in arrived else "old"} for n in range(600)}
+    assert values(demo, own) == expected
+
+
+def test_a_changed_file_of_the_same_size_and_time_is_imported_anew(demo: Cluster, own: str) -> None:
+    words = ["import", "a.csv", "--key=id", f"--prefix={own}", "--cluster", str(demo.file)]
+    for status in ["held", "sent"]:
+        Path("a.csv").write_text(f"id,status\na,{status}\n")
+        os.utime("a.csv", (0, 0))
+        with open("/dev/full", "w") as full:
+            assert subprocess.run([BINARY, *words], stdout=full, timeout=PATIENCE).returncode == 1
+        assert values(demo, own) == {"a": {"status": status}}

@@ -4,6 +4,7 @@
 //! imports again to the same entities. Neither's memory grows with the size of the data.
 
 mod attribute_map;
+mod checksum;
 pub mod export;
 pub mod import;
 

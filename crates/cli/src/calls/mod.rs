@@ -39,7 +39,7 @@ pub(crate) enum CallCommand {
     Verify(ConnectionArgs),
 }
 
-#[derive(clap::Args)]
+#[derive(Clone, clap::Args)]
 #[command(next_help_heading = "Connection")]
 pub(crate) struct ConnectionArgs {
     /// Use only this region's gateways [default: the first region, and others if it fails]
@@ -48,12 +48,18 @@ pub(crate) struct ConnectionArgs {
     /// Include everything that this bookmark, from an earlier answer, covers
     #[arg(long)]
     bookmark: Option<Bookmark>,
-    /// How long to keep trying [default: 5000; more for history and verify]
+    /// How long to keep trying [default: 5000; 60000 for import and export; more for history and verify]
     #[arg(long, value_name = "MS", value_parser = clap::value_parser!(u64).range(1..))]
     timeout_ms: Option<u64>,
 }
 
 impl ConnectionArgs {
+    /// The same, but for `region` if that is given.
+    pub(crate) fn in_region(&self, cluster: &Cluster, region: Option<Region>) -> Self {
+        let name = region.and_then(|it| cluster.file().regions.get(it.index()));
+        Self { region: name.or(self.region.as_ref()).cloned(), ..self.clone() }
+    }
+
     /// `timeout` applies unless one was given. A client that `stays_home` never changes region.
     pub(crate) fn client(
         &self,

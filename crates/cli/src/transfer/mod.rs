@@ -7,10 +7,11 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::{Context, Result};
+use meridian_api::trust::claimed_holder;
 use meridian_model::api::At;
 use meridian_model::{Key, Position, limits};
 use meridian_transfer::export::{self, ExportOptions, Exported};
-use meridian_transfer::import::{self, Encoding, ImportCounts, ImportOptions, Resume};
+use meridian_transfer::import::{self, DecimalMark, Encoding, ImportCounts, ImportOptions, Resume};
 use serde_json::json;
 use tokio::runtime::Runtime;
 
@@ -47,6 +48,15 @@ pub(crate) struct ImportArgs {
     /// The encoding of text files with no byte-order mark, such as windows-1252 [default: utf-8]
     #[arg(long, value_name = "NAME", value_parser = encoding)]
     encoding: Option<&'static Encoding>,
+    /// The decimal mark in CSV; the other then sets off thousands [default: what each column shows]
+    #[arg(long, value_name = "MARK", value_parser = ["point", "comma"])]
+    decimal: Option<String>,
+    /// The line that has each CSV file's header [default: the one that names the key]
+    #[arg(long, value_name = "LINE", value_parser = clap::value_parser!(u64).range(1..))]
+    header_line: Option<u64>,
+    /// Whether quotes in CSV enclose cells, or are text [default: enclose, unless that is in doubt]
+    #[arg(long, value_name = "ROLE", value_parser = ["enclose", "text"])]
+    quotes: Option<String>,
     /// Begin again, instead of going on from where the same import stopped
     #[arg(long)]
     restart: bool,
@@ -93,14 +103,32 @@ pub(crate) fn import(context: &GlobalArgs, args: ImportArgs) -> Result<Exit> {
     if prefix.len() >= limits::KEY_BYTES {
         return Ok(context.usage_error("--prefix leaves no room for a key"));
     }
-    let options = ImportOptions { files, key, prefix, ignored, text, nulls, encoding };
+    let decimal =
+        args.decimal.map(|it| if it == "point" { DecimalMark::Point } else { DecimalMark::Comma });
+    let (header_line, quotes) = (args.header_line, args.quotes.map(|it| it == "enclose"));
+    let options = ImportOptions {
+        files,
+        key,
+        prefix,
+        ignored,
+        text,
+        nulls,
+        encoding,
+        decimal,
+        header_line,
+        quotes,
+    };
     let folder = args.progress_dir.or_else(state_folder);
-    let resume =
-        Resume { folder: folder.context("there is no home folder; pass --progress-dir")?, restart };
+    let folder = folder.context("there is no home folder; pass --progress-dir")?;
     let (cluster, progress) = (context.load_cluster()?, Arc::new(TransferProgress::new()));
-    let connect = || Ok(args.connection.client(&cluster, CALL_TIMEOUT, true)?.0);
+    let holder = cluster.credentials().and_then(|it| claimed_holder(&it.token));
+    let resume = Resume { folder, restart, holder: holder.map(|it| it.to_string()) };
+    let connect = |region| {
+        let connection = args.connection.in_region(&cluster, region);
+        Ok(connection.client(&cluster, CALL_TIMEOUT, true)?.0)
+    };
     let imported = runtime()?.block_on(async {
-        connect()?.with_timeout(limits::DEFAULT_TIMEOUT).ready().await?;
+        connect(None)?.with_timeout(limits::DEFAULT_TIMEOUT).ready().await?;
         import::import(connect, cluster.attributes().clone(), options, resume, progress.clone())
             .await
     });

@@ -13,8 +13,8 @@ use itertools::Itertools;
 use meridian_model::{Name, ValueRef};
 
 use crate::Observer;
+use crate::attribute_map::KEY_COLUMN;
 
-pub(super) const KEY_COLUMN: &str = "entity";
 /// Parquet's writers and readers take memory for every column of every row group.
 const MOST_ATTRIBUTES: usize = 10_000;
 

@@ -23,7 +23,7 @@ use meridian_model::{Cluster, Key, Position, StoreKind};
 use self::columns::Census;
 use self::spool::{Spool, SpoolWriter};
 use self::table::TableWriter;
-use crate::Observer;
+use crate::{Observer, checksum};
 
 const FILE_NAME: &str = "entities.parquet";
 /// How many shards are scanned at once.
@@ -133,6 +133,7 @@ fn write(
         })?;
     }
     table.finish()?;
+    checksum::seal(file.as_file())?;
     file.as_file().sync_all()?;
     file.persist_noclobber(path)?;
     Ok(File::open(folder)?.sync_all()?)

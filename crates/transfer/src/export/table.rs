@@ -15,8 +15,9 @@ use parquet::file::properties::{EnabledStatistics, WriterProperties};
 use parquet::file::writer::SerializedFileWriter;
 use parquet::schema::types::{Type, TypePtr};
 
-use super::columns::{Column, KEY_COLUMN, ValueType};
-use crate::attribute_map::AttributeMap;
+use super::columns::{Column, ValueType};
+use crate::attribute_map::{AttributeMap, KEY_COLUMN, as_text};
+use crate::checksum;
 
 /// About the memory that a row group's values take before they are written.
 const GROUP_BYTES: usize = 64 << 20;
@@ -37,11 +38,11 @@ impl<'a> TableWriter<'a> {
     pub(super) fn new(file: &'a File, columns: Vec<Column>, position: Position) -> Result<Self> {
         let mut fields = vec![field(KEY_COLUMN, ValueType::String, Repetition::REQUIRED)?];
         let mut attributes = IndexMap::<_, Vec<_>, _>::default();
-        let mut renamed = AttributeMap::default();
+        let mut map = AttributeMap::default();
         for Column { name, attribute, value_type } in columns {
             fields.push(field(&name, value_type, Repetition::OPTIONAL)?);
             if name != attribute {
-                renamed.0.insert(name, attribute.clone());
+                map.renamed.insert(name, attribute.clone());
             }
             attributes.entry(attribute).or_default().push(ColumnBuffer::new(value_type));
         }
@@ -49,11 +50,14 @@ impl<'a> TableWriter<'a> {
         let position = KeyValue::new("meridian.position".into(), position.to_string());
         // What describes each page would be held in memory until the end of the file.
         let properties = WriterProperties::builder()
+            .set_created_by(format!("{} version {}", checksum::WRITER, env!("CARGO_PKG_VERSION")))
             .set_statistics_enabled(EnabledStatistics::Chunk)
             .set_offset_index_disabled(true)
             .set_compression(Compression::ZSTD(ZstdLevel::default()))
-            .set_key_value_metadata(Some(vec![position, renamed.to_metadata()]));
-        let file = SerializedFileWriter::new(file, Arc::new(schema), Arc::new(properties.build()))?;
+            .set_key_value_metadata(Some(vec![position, map.to_metadata()]));
+        let mut file =
+            SerializedFileWriter::new(file, Arc::new(schema), Arc::new(properties.build()))?;
+        checksum::leave_room(&mut file)?;
         Ok(Self { file, keys: ColumnBuffer::new(ValueType::String), attributes, rows: 0, bytes: 0 })
     }
 
@@ -136,11 +140,7 @@ impl ColumnBuffer {
             (ValueType::Float, ValueRef::Float(number)) => self.floats.push(number),
             (ValueType::Boolean, ValueRef::Boolean(truth)) => self.booleans.push(truth),
             (ValueType::Bytes, ValueRef::Bytes(bytes)) => self.push_bytes(bytes),
-            (ValueType::String, ValueRef::String(text)) => self.push_bytes(text),
-            (ValueType::String, ValueRef::Integer(number)) => self.push_bytes(number.to_string()),
-            (ValueType::String, ValueRef::Float(number)) => self.push_bytes(format!("{number:?}")),
-            (ValueType::String, ValueRef::Boolean(truth)) => self.push_bytes(truth.to_string()),
-            (ValueType::String, ValueRef::Bytes(bytes)) => self.push_bytes(hex::encode(bytes)),
+            (ValueType::String, _) => self.push_bytes(&*as_text(value)),
             (column, _) => unreachable!("{column:?} was chosen for a column that has {value:?}"),
         }
     }

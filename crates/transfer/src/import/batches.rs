@@ -6,8 +6,9 @@
 use std::sync::Arc;
 
 use anyhow::{Result, anyhow};
+use foldhash::HashSet;
 use meridian_model::api::{Ack, PlainWrite};
-use meridian_model::{Attributes, Bucket, Changes, ValueRef, limits};
+use meridian_model::{Attributes, Bucket, Changes, Key, ValueRef, limits};
 use tokio::sync::mpsc;
 
 use super::source::{Row, RowResult};
@@ -49,6 +50,8 @@ pub(super) struct Batch {
     pub size: WriteSize,
     /// The rows whose last write it has.
     pub rows: u64,
+    /// Of its first writes, as many as a transaction may have.
+    entities: HashSet<Key>,
 }
 
 struct Partition {
@@ -112,10 +115,13 @@ impl Batcher {
             return Ok(());
         }
         for SizedWrite { write, size } in writes.into_iter().skip(skipped as usize) {
-            if !partition.open.has_room_for(size) {
+            if !partition.open.has_room_for(&write.entity, size) {
                 partition.flush()?;
             }
             partition.open.size = partition.open.size.plus(size);
+            if partition.open.writes.len() < TRANSACTION_WRITES {
+                partition.open.entities.insert(write.entity.clone());
+            }
             partition.open.writes.push(write);
         }
         partition.open.rows += 1;
@@ -129,10 +135,15 @@ impl Batcher {
 }
 
 impl Batch {
-    fn has_room_for(&self, write: WriteSize) -> bool {
+    fn has_room_for(&self, entity: &Key, write: WriteSize) -> bool {
         let WriteSize { names, bytes, needs_transaction } = self.size.plus(write);
         let most = if needs_transaction { TRANSACTION_WRITES } else { limits::ENTITIES };
-        self.writes.len() < most && names <= limits::PARTS && bytes <= limits::REQUEST_BYTES
+        // A transaction is one change to each entity, so of two rows its history would have one.
+        let repeats = || self.entities.len() < self.writes.len() || self.entities.contains(entity);
+        !(needs_transaction && repeats())
+            && self.writes.len() < most
+            && names <= limits::PARTS
+            && bytes <= limits::REQUEST_BYTES
     }
 }
 

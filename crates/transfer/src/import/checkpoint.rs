@@ -1,53 +1,68 @@
 //! How far an import has come, in a small file that outlives the process.
 //!
 //! The file is named for everything that decides the writes: the cluster, the options, and each
-//! input's path, size and time. It never counts a write that is not acked. It is not synced, since
-//! an older one only makes the import repeat more.
+//! input's path and contents. It never counts a write that is not acked, and no write is sent until
+//! its id and stamp are synced here.
 
 use std::fs::{self, File, TryLockError};
-use std::os::unix::fs::FileExt;
+use std::io::Write;
 use std::path::PathBuf;
-use std::sync::Mutex;
-use std::time::SystemTime;
+use std::sync::{Arc, Mutex};
 
 use anyhow::{Context, Result, bail, ensure};
-use meridian_model::{Bookmark, codec};
-use rand::distr::{Alphanumeric, SampleString};
+use meridian_model::{Bookmark, Key, LogId, Stamp, codec};
 use serde::{Deserialize, Serialize};
+use tokio::task::spawn_blocking;
 
 use super::batches::PARTITIONS;
-use super::{ImportOptions, Resume};
+use super::{ImportOptions, Resume, folders};
+use crate::checksum;
 
-/// With the rest of a client's name, it is short enough to be stored without an allocation.
-const NAME_CHARS: usize = 14;
+/// Another release may make other writes of the same files.
+const RELEASE: &str = env!("CARGO_PKG_VERSION");
+pub(super) const RESTART_ADVICE: &str = "--restart writes every row again, over any newer values";
 
-/// A file's full path, its size, and when it was last written.
-pub(super) type FileVersion = (PathBuf, u64, SystemTime);
+/// A file's full path, and a hash of its bytes and of the columns that its folders give it.
+pub(super) type FileVersion = (PathBuf, u64);
 
 pub(super) fn file_versions(options: &ImportOptions) -> Result<Vec<FileVersion>> {
     let version = |path: &PathBuf| {
-        let metadata = path.metadata()?;
-        ensure!(metadata.is_file(), "it is a folder or a pipe, and not a file");
-        Ok((path.canonicalize()?, metadata.len(), metadata.modified()?))
+        ensure!(path.metadata()?.is_file(), "it is a folder or a pipe, and not a file");
+        let contents = (checksum::of_rest(&File::open(path)?)?, folders::columns(path)?);
+        Ok((path.canonicalize()?, codec::fingerprint(&contents)))
     };
     options.files.iter().map(|it| version(it).with_context(|| it.display().to_string())).collect()
 }
 
-#[derive(Clone, Serialize, Deserialize)]
+#[derive(Clone, PartialEq, Serialize, Deserialize)]
 pub(super) struct Progress {
-    /// The random part of the writes' ids.
-    pub name: String,
+    release: String,
+    /// Of the token that the attempts were sent with. To any other, their ids are new.
+    holder: Option<String>,
     /// How many of each partition's writes are acked.
     pub acked: [u64; PARTITIONS],
     /// Covers those.
     pub bookmark: Bookmark,
+    /// At the batch that follows those, if it may have been sent.
+    pub attempts: [Option<Attempt>; PARTITIONS],
+}
+
+/// All that makes a second send of a batch a resend.
+#[derive(Clone, PartialEq, Serialize, Deserialize)]
+pub(super) struct Attempt {
+    /// The `client` of its ids.
+    pub name: Key,
+    pub stamp: Stamp,
+    /// The writes that it leaves out, since earlier attempts made them, by their places in the batch.
+    pub made: Vec<usize>,
 }
 
 pub(super) struct Checkpoint {
     path: PathBuf,
-    /// It is locked, so that one import does not run twice at once.
-    file: File,
+    /// So that one import does not run twice at once.
+    _lock: File,
     progress: Mutex<Progress>,
+    saved: Mutex<Option<Progress>>,
 }
 
 impl Checkpoint {
@@ -59,53 +74,91 @@ impl Checkpoint {
         now: &Bookmark,
     ) -> Result<Self> {
         let options = ImportOptions { files: Vec::new(), ..options.clone() };
-        let identity = (env!("CARGO_PKG_VERSION"), now.cluster, now.log, options, versions);
-        let hash = codec::fingerprint(&format!("{identity:?}"));
+        let hash = codec::fingerprint(&format!("{:?}", (now.cluster, options, versions)));
         let path = resume.folder.join(format!("import-{hash:016x}.json"));
-        let file = fs::create_dir_all(&resume.folder)
-            .and_then(|()| File::options().write(true).create(true).truncate(false).open(&path))
+        let lock = fs::create_dir_all(&resume.folder)
+            .and_then(|()| File::create(path.with_extension("lock")))
             .with_context(|| format!("cannot write {}; choose a --progress-dir", path.display()))?;
-        match file.try_lock() {
+        match lock.try_lock() {
             Err(TryLockError::WouldBlock) => bail!("the same import is already running"),
             locked => locked?,
         }
-        if resume.restart {
-            file.set_len(0)?;
+        let mut progress = Progress {
+            release: RELEASE.into(),
+            holder: resume.holder.clone(),
+            acked: [0; PARTITIONS],
+            bookmark: now.clone(),
+            attempts: Default::default(),
+        };
+        if !resume.restart && path.try_exists()? {
+            let earlier: Progress = serde_json::from_slice(&fs::read(&path)?)
+                .with_context(|| format!("{} is damaged; {RESTART_ADVICE}", path.display()))?;
+            if !LogId::conflict(earlier.bookmark.log, now.log) {
+                earlier.check_resumable_by(&resume.holder)?;
+                progress = Progress { holder: progress.holder, ..earlier };
+            }
         }
-        let saved = fs::read(&path)?;
-        // The end of a longer, earlier record may follow it.
-        let saved = serde_json::Deserializer::from_slice(&saved).into_iter().next().transpose();
-        let saved =
-            saved.with_context(|| format!("{} is damaged; pass --restart", path.display()))?;
-        let progress = saved.unwrap_or_else(|| {
-            let name = Alphanumeric.sample_string(&mut rand::rng(), NAME_CHARS);
-            Progress { name, acked: [0; PARTITIONS], bookmark: now.clone() }
-        });
-        let checkpoint = Self { path, file, progress: Mutex::new(progress) };
-        checkpoint.save(&checkpoint.progress())?;
-        Ok(checkpoint)
+        Ok(Self { path, _lock: lock, progress: Mutex::new(progress), saved: Mutex::default() })
     }
 
     pub(super) fn progress(&self) -> Progress {
         self.progress.lock().expect("no holder panics").clone()
     }
 
-    pub(super) fn record(&self, partition: usize, acked: u64, bookmark: &Bookmark) -> Result<()> {
-        let mut progress = self.progress.lock().expect("no holder panics");
-        assert!(acked > progress.acked[partition], "a partition only moves forward");
-        progress.acked[partition] = acked;
-        progress.bookmark.join(bookmark);
-        self.save(&progress)
+    pub(super) fn note_attempt(&self, partition: usize, attempt: Attempt) {
+        self.progress.lock().expect("no holder panics").attempts[partition] = Some(attempt);
     }
 
-    /// One small write, which a kill cannot tear.
-    fn save(&self, progress: &Progress) -> Result<()> {
-        let written = self.file.write_all_at(&serde_json::to_vec(progress)?, 0);
+    pub(super) fn note_ack(&self, partition: usize, acked: u64, bookmark: &Bookmark) {
+        let mut progress = self.progress.lock().expect("no holder panics");
+        assert!(acked > progress.acked[partition], "a partition only moves forward");
+        (progress.acked[partition], progress.attempts[partition]) = (acked, None);
+        progress.bookmark.join(bookmark);
+    }
+
+    /// Returns once all that has been noted is synced. Callers that wait together share a write.
+    pub(super) async fn save(self: &Arc<Self>) -> Result<()> {
+        let checkpoint = self.clone();
+        let written = spawn_blocking(move || checkpoint.write()).await?;
         written.with_context(|| format!("cannot write {}", self.path.display()))
+    }
+
+    fn write(&self) -> Result<()> {
+        let mut saved = self.saved.lock().expect("no holder panics");
+        let progress = self.progress();
+        if saved.as_ref() != Some(&progress) {
+            let draft = self.path.with_extension("new");
+            let mut file = File::create(&draft)?;
+            file.write_all(&serde_json::to_vec(&progress)?)?;
+            file.sync_all()?;
+            fs::rename(draft, &self.path)?;
+            File::open(self.path.with_file_name("."))?.sync_all()?;
+            *saved = Some(progress);
+        }
+        Ok(())
     }
 
     pub(super) fn remove(&self) -> Result<()> {
         fs::remove_file(&self.path)
+            .and_then(|()| fs::remove_file(self.path.with_extension("lock")))
             .with_context(|| format!("cannot remove {}", self.path.display()))
+    }
+}
+
+impl Progress {
+    fn check_resumable_by(&self, holder: &Option<String>) -> Result<()> {
+        let release = &self.release;
+        ensure!(
+            release == RELEASE,
+            "meridian {release} began this import, and must finish it; {RESTART_ADVICE}"
+        );
+        if let Some(first) = &self.holder {
+            ensure!(
+                self.holder == *holder || self.attempts.iter().all(Option::is_none),
+                "only a token of {first:?} can settle the rows that this import had in flight; \
+                 {RESTART_ADVICE}"
+            );
+        }
+        Ok(())
     }
 }

@@ -1,37 +1,46 @@
 //! Writes the rows of files to a cluster, one entity for each row.
 //!
-//! A first pass counts the rows and settles the columns' types, so a file that cannot be read at
-//! all fails before anything is written. The second deals the rows into batches by key, and a
+//! A first pass counts the rows and settles the columns' types, so a file that is damaged, or has two
+//! readings, fails before anything is written. The second deals the rows into batches by key, and a
 //! sender for each partition writes those in order. The same files always give the same writes,
 //! so a checkpoint need only count them.
 
 mod batches;
 mod checkpoint;
 mod csv;
+mod folders;
 mod json_lines;
 mod parquet;
 mod sender;
 mod source;
 #[cfg(test)]
 mod tests;
+mod text;
+mod types;
 
 use std::path::PathBuf;
 use std::sync::Arc;
 
 use anyhow::{Context, Result};
 pub use encoding_rs::Encoding;
+use foldhash::HashSet;
 use meridian_client::Client;
 use meridian_model::api::Call;
-use meridian_model::{Attributes, Bookmark};
+use meridian_model::{Attributes, Bookmark, Region};
 use serde::Serialize;
 use tokio::sync::mpsc;
 use tokio::task::{JoinSet, spawn_blocking};
+use xxhash_rust::xxh3::xxh3_64;
 
-use self::batches::{Batcher, PARTITIONS};
+use self::batches::Batcher;
 use self::checkpoint::Checkpoint;
 use self::sender::Sender;
 use self::source::Source;
+pub use self::types::DecimalMark;
 use crate::Observer;
+
+/// How many keys are kept, to notice one that comes again.
+const REMEMBERED_KEYS: usize = 1_000_000;
 
 #[derive(Clone, Debug, Default)]
 pub struct ImportOptions {
@@ -48,6 +57,12 @@ pub struct ImportOptions {
     pub nulls: Vec<String>,
     /// Of text files with no byte-order mark. The default is UTF-8.
     pub encoding: Option<&'static Encoding>,
+    /// Of the numbers in CSV. The other mark then sets off thousands.
+    pub decimal: Option<DecimalMark>,
+    /// The line of each CSV file's header, from 1.
+    pub header_line: Option<u64>,
+    /// Whether a quote at the start of a CSV cell encloses it. By default it does, unless in doubt.
+    pub quotes: Option<bool>,
 }
 
 /// Where an import keeps its progress.
@@ -55,6 +70,8 @@ pub struct Resume {
     pub folder: PathBuf,
     /// Disregard what an earlier run has done.
     pub restart: bool,
+    /// The holder of the clients' token.
+    pub holder: Option<String>,
 }
 
 #[derive(Clone, Debug, Serialize)]
@@ -90,31 +107,35 @@ impl Imported {
 }
 
 /// Returns once every good row has a global ack. Every client that `connect` makes must keep to one
-/// region, and the same.
+/// region: the one that is named, or else always the same.
 pub async fn import(
-    connect: impl Fn() -> Result<Client>,
+    connect: impl Fn(Option<Region>) -> Result<Client>,
     attributes: Attributes,
     options: ImportOptions,
     resume: Resume,
     observer: Arc<dyn Observer>,
 ) -> Result<Imported> {
-    let mut bookmark = connect()?.call(Call::Stamp).await?.bookmark;
+    let mut bookmark = connect(None)?.call(Call::Stamp).await?.bookmark;
     let versions = checkpoint::file_versions(&options)?;
     let (sources, rows) = source::survey(&options, &*observer)?;
     let checkpoint = Arc::new(Checkpoint::open(&resume, &options, &versions, &bookmark)?);
+    checkpoint.save().await?;
     let start = checkpoint.progress();
-    if start.acked.iter().any(|writes| *writes > 0) {
+    if start.acked.iter().any(|writes| *writes > 0) || start.attempts.iter().any(Option::is_some) {
         observer.note("going on from where this import stopped; --restart begins it again");
     }
     observer.begin("importing", Some(rows));
 
     let (mut senders, mut queues) = (JoinSet::new(), Vec::new());
-    for partition in 0..PARTITIONS {
+    for (partition, attempt) in start.attempts.into_iter().enumerate() {
         let (queue, batches) = mpsc::channel(1);
-        let (client, checkpoint, observer) = (connect()?, checkpoint.clone(), observer.clone());
+        let (client, checkpoint, observer) = (connect(None)?, checkpoint.clone(), observer.clone());
         // The cluster refuses it if it has been put back to before the earlier run's writes.
         client.join_bookmark(&start.bookmark)?;
-        senders.spawn(Sender { client, partition, checkpoint, observer }.run(batches));
+        let there = attempt.as_ref().map(|it| connect(Some(it.stamp.region))).transpose()?;
+        there.iter().try_for_each(|it| it.join_bookmark(&start.bookmark))?;
+        let unsettled = attempt.zip(there);
+        senders.spawn(Sender { client, unsettled, partition, checkpoint, observer }.run(batches));
         queues.push(queue);
     }
     let batcher = Batcher::new(attributes, queues, start.acked, observer.clone());
@@ -123,7 +144,7 @@ pub async fn import(
     while let Some(sent) = senders.join_next().await {
         sent?.context("the import stopped; the same command goes on from here")?;
     }
-    let counts = reader.await??;
+    let counts = reader.await?.context("the import stopped, with only some rows written")?;
     bookmark.join(&checkpoint.progress().bookmark);
     if checkpoint::file_versions(&options)? != versions {
         checkpoint.remove()?;
@@ -139,8 +160,22 @@ fn read(
     observer: &dyn Observer,
 ) -> Result<ImportCounts> {
     let mut counts = ImportCounts::default();
+    // `None` once the user has been told that keys repeat.
+    let mut keys = Some(HashSet::default());
     for source in sources {
         source.read(options, &mut |line, row| {
+            if let (Some(seen), Ok(row)) = (&mut keys, &row) {
+                let (file, key) = (source.path.display(), &row.entity);
+                let hash = xxh3_64(key.as_bytes());
+                if seen.contains(&hash) {
+                    observer.note(&format!(
+                        "keys repeat, as {key:?} does at {file}:{line}; such rows are one entity"
+                    ));
+                    keys = None;
+                } else if seen.len() < REMEMBERED_KEYS {
+                    seen.insert(hash);
+                }
+            }
             match row.and_then(|row| batcher.writes_of(row)) {
                 Ok(writes) if writes.is_empty() => counts.empty_rows += 1,
                 Ok(writes) => {

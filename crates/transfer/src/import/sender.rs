@@ -1,132 +1,194 @@
-//! Writes one partition's batches, each only after the last is acked.
+//! Writes one partition's batches, each only after the last is acked. No write is made twice.
 //!
-//! A write's id is its number in its partition. So what a killed run had in flight is a resend to
-//! the run that goes on from it, and takes effect once while the cluster remembers the id. If it has
-//! been forgotten, the write is made again, which leaves the same state.
+//! A batch's ids and stamp are saved before it is sent. So what a killed run had in flight is a
+//! resend to the run that goes on from it. If the cluster has forgotten those ids they can no longer
+//! run, and the stream says which of them did. Only the others are sent again, under new ids.
 
-use std::collections::BTreeSet;
 use std::sync::Arc;
-use std::time::Duration;
+use std::time::{Duration, UNIX_EPOCH};
 
-use anyhow::{Result, bail};
+use anyhow::{Context, Result, bail};
 use meridian_client::{Client, Error};
 use meridian_model::api::{self, Ack, Call, Code, IdempotencyKey, PlainWrite, Reply};
-use meridian_model::{Edit, Key, Outcome, RequestId, Transaction, WriteIntent, WriteTarget};
+use meridian_model::{Edit, Key, Outcome, RequestId, Stamp, Transaction, WriteIntent, WriteTarget};
+use rand::distr::{Alphanumeric, SampleString};
 use tokio::sync::mpsc;
+use tokio::time::sleep;
 
 use super::batches::Batch;
-use super::checkpoint::Checkpoint;
+use super::checkpoint::{Attempt, Checkpoint, RESTART_ADVICE};
 use crate::Observer;
 
-/// The pause after the client has given up on an overload, if the refusal suggests none.
+/// The pause before another try, if no refusal suggests one.
 const RETRY_WAIT: Duration = Duration::from_millis(250);
+/// With the rest of a client's name, it is short enough to be stored without an allocation.
+const NAME_CHARS: usize = 16;
 
 pub(super) struct Sender {
     pub client: Client,
+    /// What an earlier run had in flight, and a client of the region that it went to.
+    pub unsettled: Option<(Attempt, Client)>,
     pub partition: usize,
     pub checkpoint: Arc<Checkpoint>,
     pub observer: Arc<dyn Observer>,
 }
 
 impl Sender {
-    pub(super) async fn run(self, mut batches: mpsc::Receiver<Batch>) -> Result<()> {
-        let start = self.checkpoint.progress();
-        let name = Key::from(format!("import-{}-{}", start.name, self.partition));
-        let mut acked = start.acked[self.partition];
-        while let Some(Batch { mut writes, size, rows }) = batches.recv().await {
-            if self.client.last_stamp().is_none() {
-                self.call(Call::Stamp).await?;
+    pub(super) async fn run(mut self, mut batches: mpsc::Receiver<Batch>) -> Result<()> {
+        let (mut name, mut acked) = (new_name(), self.checkpoint.progress().acked[self.partition]);
+        while let Some(batch) = batches.recv().await {
+            let (first, mut made) = (acked + 1, Vec::new());
+            if let Some((attempt, there)) = self.unsettled.take() {
+                // Every region remembers a transaction's id.
+                let client = if batch.size.needs_transaction { &self.client } else { &there };
+                made = self.settle(client, &batch, first, attempt, true).await.context(
+                    "the rows that an earlier run had in flight must be settled first, in its region",
+                )?;
+                client.bookmark().iter().try_for_each(|it| self.client.join_bookmark(it))?;
             }
-            let (first, stamp) = (acked + 1, self.client.last_stamp());
-            let mut keys = (first..).map(|sequence| {
-                let id = RequestId { client: name.clone(), sequence };
-                IdempotencyKey { stamp, ..IdempotencyKey::new(id, first) }
-            });
-            acked += writes.len() as u64;
-            if size.needs_transaction {
-                self.commit(keys.next(), &writes).await?;
-            } else {
-                writes.iter_mut().for_each(|write| write.idempotency_key = keys.next());
-                self.write(writes).await?;
+            let mut recent = self.client.last_stamp();
+            while made.len() < batch.writes.len() {
+                let stamp = match recent.take() {
+                    Some(stamp) => stamp,
+                    None => self.new_stamp().await?,
+                };
+                let attempt = Attempt { name: name.clone(), stamp, made };
+                self.checkpoint.note_attempt(self.partition, attempt.clone());
+                self.checkpoint.save().await?;
+                made = self.settle(&self.client, &batch, first, attempt, false).await?;
+                if made.len() < batch.writes.len() {
+                    name = new_name();
+                    sleep(RETRY_WAIT).await;
+                }
             }
+            acked += batch.writes.len() as u64;
             let bookmark = self.client.bookmark().expect("it has had an answer");
-            self.checkpoint.record(self.partition, acked, &bookmark)?;
-            self.observer.advance(rows);
+            self.checkpoint.note_ack(self.partition, acked, &bookmark);
+            self.observer.advance(batch.rows);
+            if batches.is_empty() {
+                self.checkpoint.save().await?;
+            }
         }
         Ok(())
     }
 
-    async fn write(&self, mut writes: Vec<PlainWrite>) -> Result<()> {
-        while !writes.is_empty() {
-            let call = Call::Writes { writes: writes.clone(), ack: Ack::Global };
-            let Reply::Writes(results) = self.call(call).await? else {
-                bail!("the gateway gave the wrong kind of reply")
+    /// Sends an attempt until each of its writes has been made, or never can be. Gives the places of
+    /// all the batch's writes that are now made. `first` is the sequence of the batch's first write.
+    async fn settle(
+        &self,
+        client: &Client,
+        batch: &Batch,
+        first: u64,
+        attempt: Attempt,
+        mut may_have_run: bool,
+    ) -> Result<Vec<usize>> {
+        let (places, writes): (Vec<_>, Vec<_>) = self.writes_left(batch, first, &attempt).unzip();
+        let call = match batch.size.needs_transaction {
+            true => transaction(&writes),
+            false => Call::Writes { writes, ack: Ack::Global },
+        };
+        // One for each write, or one for the whole transaction.
+        let mut is_made = vec![false; if batch.size.needs_transaction { 1 } else { places.len() }];
+        while is_made.contains(&false) {
+            let mut request = client.prepare(call.clone());
+            if may_have_run {
+                // The time matters only to a request with no stamp.
+                request = request.first_sent_at(UNIX_EPOCH);
+            }
+            let results = match client.send(&mut request).await.map(|it| it.reply) {
+                Ok(Reply::Writes(results)) => results.into_iter().map(|it| it.map(drop)).collect(),
+                Ok(Reply::Transact(Outcome::Committed { .. })) => vec![Ok(())],
+                Ok(Reply::Transact(Outcome::Expired { .. })) => break,
+                Ok(other) => bail!("the gateway gave an unexpected reply: {other:?}"),
+                Err(error) => vec![Err(error); is_made.len()],
             };
-            let (mut forgotten, mut overload) = (BTreeSet::new(), None);
-            for (write, result) in std::mem::take(&mut writes).into_iter().zip(results) {
-                if result.as_ref().is_err_and(|error| error.code == Code::TooOld) {
-                    forgotten.insert(write.entity.clone());
-                }
-                match result {
-                    // An entity's later writes are made again too, so that the last still wins.
-                    _ if forgotten.contains(&write.entity) => {
-                        writes.push(PlainWrite { idempotency_key: None, ..write });
-                    }
-                    Ok(_) => {}
-                    Err(error) if error.code == Code::Overloaded => {
-                        writes.push(write);
-                        overload = Some(error);
-                    }
-                    Err(error) => bail!("{:?}: {error}", write.entity),
-                }
+            let mut errors = Vec::new();
+            for (is_made, result) in is_made.iter_mut().zip(results) {
+                *is_made |= result.is_ok();
+                errors.extend(result.err());
             }
-            if let Some(refusal) = overload {
-                wait_out(&refusal).await;
+            match errors.iter().find(|error| error.code != Code::TooOld) {
+                // An import takes only spare capacity, so it waits for that however long it takes.
+                Some(error) if error.code == Code::Overloaded => wait_out(error).await,
+                Some(error) if error.code == Code::Unknown && !may_have_run => may_have_run = true,
+                Some(error) => bail!("{error}"),
+                None if may_have_run && is_made.contains(&false) => {
+                    let found = client.find_in_stream(&request).await.with_context(|| {
+                        format!(
+                            "the cluster has forgotten the ids of some rows, and the stream, which \
+                             says whether they were written, cannot be read ({RESTART_ADVICE})"
+                        )
+                    })?;
+                    is_made.iter_mut().zip(found).for_each(|(it, at)| *it |= at.is_some());
+                    break;
+                }
+                None => break,
             }
         }
-        Ok(())
+        let is_missing = |nth: usize| !is_made[if batch.size.needs_transaction { 0 } else { nth }];
+        let all = 0..batch.writes.len();
+        Ok(all.filter(|place| !places.binary_search(place).is_ok_and(is_missing)).collect())
     }
 
-    /// The transaction reads nothing, so it cannot be rejected.
-    async fn commit(&self, mut key: Option<IdempotencyKey>, writes: &[PlainWrite]) -> Result<()> {
-        let intents = writes.iter().map(|PlainWrite { entity, changes, .. }| {
-            let edits = changes.iter().map(|(name, value)| {
-                (name.into(), value.map_or(Edit::Remove, |value| Edit::Set(value.to_owned())))
-            });
-            WriteIntent {
-                target: WriteTarget::Key(entity.clone()),
-                remove: false,
-                edits: edits.collect(),
+    /// An attempt's writes, with their places in the batch. One that a later write to its entity has
+    /// passed leaves that write's attributes alone, so that the last row still wins.
+    fn writes_left(
+        &self,
+        batch: &Batch,
+        first: u64,
+        Attempt { name, stamp, made }: &Attempt,
+    ) -> impl Iterator<Item = (usize, PlainWrite)> {
+        let left = batch.writes.iter().enumerate().filter(|it| made.binary_search(&it.0).is_err());
+        left.filter_map(move |(place, write)| {
+            let id = RequestId { client: name.clone(), sequence: first + place as u64 };
+            let key = IdempotencyKey { stamp: Some(*stamp), ..IdempotencyKey::new(id, first) };
+            let mut write = PlainWrite { idempotency_key: Some(key), ..write.clone() };
+            let later = made.iter().filter(|it| **it > place).map(|it| &batch.writes[*it]);
+            for passed in later.filter(|it| it.entity == write.entity) {
+                let is_set = |name| passed.changes.iter().any(|it| it.0 == name);
+                write.changes = write.changes.iter().filter(|it| !is_set(it.0)).collect();
+                self.observer.note(&format!(
+                    "two rows of {:?} arrived out of order; its history lacks what the later replaced",
+                    write.entity
+                ));
             }
-        });
-        let transaction = Transaction { writes: intents.collect(), ..Transaction::default() };
-        loop {
-            let may_be_forgotten = key.is_some();
-            let call =
-                Call::Transact { idempotency_key: key.take(), transaction: transaction.clone() };
-            match self.call(call).await {
-                Ok(Reply::Transact(Outcome::Committed { .. })) => return Ok(()),
-                Ok(Reply::Transact(Outcome::Expired { .. })) => {}
-                Ok(other) => bail!("a transaction did not commit: {other:?}"),
-                Err(error) if may_be_forgotten && error.code() == Some(Code::TooOld) => {}
-                Err(error) => return Err(error.into()),
-            }
-        }
+            let has_changes = write.changes.iter().next().is_some();
+            has_changes.then_some((place, write))
+        })
     }
 
-    /// An import takes only spare capacity, so it waits for that however long it takes.
-    async fn call(&self, call: Call) -> Result<Reply, Error> {
+    async fn new_stamp(&self) -> Result<Stamp> {
         loop {
-            match self.client.call(call.clone()).await {
+            match self.client.call(Call::Stamp).await {
                 Err(Error::Failed(error)) if error.code == Code::Overloaded => {
                     wait_out(&error).await
                 }
-                answer => return answer.map(|response| response.reply),
+                answer => return answer?.stamp.context("the gateway gave no stamp"),
             }
         }
     }
 }
 
+fn new_name() -> Key {
+    format!("import-{}", Alphanumeric.sample_string(&mut rand::rng(), NAME_CHARS)).into()
+}
+
+/// It has the id of its first write. It reads nothing, so it cannot be rejected.
+fn transaction(writes: &[PlainWrite]) -> Call {
+    let intents = writes.iter().map(|PlainWrite { entity, changes, .. }| {
+        let edits = changes.iter().map(|(name, value)| {
+            (name.into(), value.map_or(Edit::Remove, |value| Edit::Set(value.to_owned())))
+        });
+        WriteIntent {
+            target: WriteTarget::Key(entity.clone()),
+            remove: false,
+            edits: edits.collect(),
+        }
+    });
+    let transaction = Transaction { writes: intents.collect(), ..Transaction::default() };
+    Call::Transact { idempotency_key: writes[0].idempotency_key.clone(), transaction }
+}
+
 async fn wait_out(refusal: &api::Error) {
-    tokio::time::sleep(refusal.retry_after.unwrap_or(RETRY_WAIT)).await;
+    sleep(refusal.retry_after.unwrap_or(RETRY_WAIT)).await;
 }

@@ -2,23 +2,23 @@
 
 use std::collections::BTreeSet;
 use std::fmt::Display;
-use std::fs::File;
-use std::io::Read;
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, bail, ensure};
-use encoding_rs_io::DecodeReaderBytesBuilder;
+use indexmap::{IndexMap, IndexSet};
 use itertools::Itertools;
 use meridian_model::api::excerpt;
-use meridian_model::{Changes, Key, Name, ValueRef, limits};
+use meridian_model::{Changes, Key, Name, Value, ValueRef, limits};
 
-use super::csv::{CsvFile, CsvSurvey};
+use super::csv::CsvFile;
 use super::parquet::ParquetFile;
-use super::{ImportOptions, json_lines};
+use super::types::{ColumnType, Evidence};
+use super::{ImportOptions, folders, json_lines};
 use crate::Observer;
 
 /// The most of a text file that one row may take.
 pub(super) const ROW_BYTES: usize = 32 << 20;
+pub(super) const NOT_A_KEY: &str = "a key must be text or an integer";
 
 pub(super) struct Row {
     pub entity: Key,
@@ -34,6 +34,8 @@ pub(super) type RowVisitor<'a> = &'a mut dyn FnMut(u64, RowResult) -> Result<()>
 pub(super) struct Source {
     pub path: PathBuf,
     format: FileFormat,
+    /// What its folders' names give to every row.
+    shared: Vec<(String, Value)>,
 }
 
 enum FileFormat {
@@ -42,49 +44,129 @@ enum FileFormat {
     Parquet,
 }
 
+/// What the first pass has seen, in all the files so far.
+pub(super) struct Survey<'a> {
+    pub options: &'a ImportOptions,
+    observer: &'a dyn Observer,
+    rows: u64,
+    /// The columns whose files give them no type: those of CSV, and of folders' names.
+    untyped: IndexMap<String, Evidence>,
+    notes: IndexSet<String>,
+}
+
 /// The first pass. It also returns how many rows the files have.
 pub(super) fn survey(
     options: &ImportOptions,
     observer: &dyn Observer,
 ) -> Result<(Vec<Source>, u64)> {
     observer.begin("checking", None);
-    let (mut sources, mut rows, mut csv) = (Vec::new(), 0, CsvSurvey::default());
-    let mut count = |more| {
-        rows += more;
-        observer.advance(more);
-    };
+    let (untyped, notes) = Default::default();
+    let mut survey = Survey { options, observer, rows: 0, untyped, notes };
+    let (mut sources, mut columns) = (Vec::new(), IndexSet::new());
     for path in &options.files {
+        sources.push(survey.add(path, &mut columns).with_context(|| path.display().to_string())?);
+    }
+    if let (true, Some(path)) = (columns.is_empty(), options.files.first()) {
+        bail!("{}: it is empty", path.display());
+    }
+    if let Some(name) = options.ignored.iter().find(|name| !columns.contains(*name)) {
+        bail!("no file has a column {name:?} for --ignore; there are {}", listed(&columns));
+    }
+    let types = survey.settle_types()?;
+    for Source { format, shared, .. } in &mut sources {
+        if let FileFormat::Csv(file) = format {
+            file.set_types(&types);
+        }
+        for (name, value) in shared {
+            if let Value::String(cell) = value
+                && let Ok(Some(typed)) = types[&*name].value(cell, options.decimal)
+            {
+                *value = typed.to_owned();
+            }
+        }
+    }
+    survey.notes.iter().for_each(|note| observer.note(note));
+    Ok((sources, survey.rows))
+}
+
+impl Survey<'_> {
+    pub(super) fn count_row(&mut self) {
+        self.rows += 1;
+        self.observer.advance(1);
+    }
+
+    /// The user is told once, however many files give the same note.
+    pub(super) fn note(&mut self, text: String) {
+        self.notes.insert(text);
+    }
+
+    /// Takes what one file shows of a column.
+    pub(super) fn add_evidence(&mut self, column: &str, evidence: Evidence, trusts_points: bool) {
+        self.untyped.entry(column.into()).or_default().merge(evidence, trusts_points);
+    }
+
+    /// Reads a whole file, and adds the names of its columns to `columns`.
+    fn add(&mut self, path: &Path, columns: &mut IndexSet<String>) -> Result<Source> {
+        let (options, mut in_folders) = (self.options, folders::columns(path)?);
         let ending = path.extension().unwrap_or_default().to_string_lossy().to_lowercase();
-        let format = match &*ending {
+        let (format, own) = match &*ending {
             "csv" | "tsv" | "txt" => {
-                csv.add(path, options, observer, &mut count).map(FileFormat::Csv)
+                let file = CsvFile::survey(path, self)?;
+                let names = file.names().to_vec();
+                (FileFormat::Csv(file), names)
             }
             "jsonl" | "ndjson" | "json" => {
-                json_lines::survey(path, options, &mut count).map(|()| FileFormat::JsonLines)
+                let sought = options.ignored.iter().chain(in_folders.iter().map(|it| &it.0));
+                (FileFormat::JsonLines, json_lines::survey(path, sought.collect(), self)?)
             }
-            "parquet" => ParquetFile::open(path, options).map(|file| {
-                count(file.rows());
-                FileFormat::Parquet
-            }),
-            _ => Err(anyhow::anyhow!(
+            "parquet" => (FileFormat::Parquet, ParquetFile::survey(path, self)?),
+            _ => bail!(
                 "its name must end in .csv, .tsv, .jsonl or .parquet; unpack a compressed file, and \
                  save a spreadsheet as CSV"
-            )),
+            ),
         };
-        let format = format.with_context(|| path.display().to_string())?;
-        sources.push(Source { path: path.clone(), format });
+        in_folders.retain(|(name, _)| !own.contains(name));
+        columns.extend(own.into_iter().chain(in_folders.iter().map(|it| it.0.clone())));
+        let mut shared = Vec::new();
+        for (name, cell) in in_folders.into_iter().filter(|it| !options.ignored.contains(&it.0)) {
+            self.note(format!("column {name:?} is taken from the folders' names; see --ignore"));
+            let mut evidence = Evidence::default();
+            if let Some(cell) = cell.filter(|cell| !options.is_null(cell)) {
+                evidence.add(&cell, options.decimal, || format!("{} has {cell:?}", path.display()));
+                shared.push((name.clone(), Value::String(cell.into())));
+            }
+            self.add_evidence(&name, evidence, true);
+        }
+        if !options.nulls.is_empty() && !matches!(format, FileFormat::Csv(_)) {
+            self.note("in JSON Lines and Parquet, --null applies only to the key".into());
+        }
+        Ok(Source { path: path.into(), format, shared })
     }
-    let files = sources.iter_mut().filter_map(|source| match &mut source.format {
-        FileFormat::Csv(file) => Some(file),
-        _ => None,
-    });
-    csv.settle_types(files, options, observer)?;
-    Ok((sources, rows))
+
+    fn settle_types(&mut self) -> Result<IndexMap<String, ColumnType>> {
+        for name in &self.options.text {
+            ensure!(
+                self.untyped.contains_key(name),
+                "no CSV file has a column {name:?} for --text"
+            );
+        }
+        let mut types = IndexMap::new();
+        for (name, evidence) in std::mem::take(&mut self.untyped) {
+            let (column_type, remark) = match self.options.text.contains(&name) {
+                true => (ColumnType::Text, None),
+                false => evidence.verdict(),
+            };
+            self.notes.extend(remark.map(|remark| format!("column {name:?} {remark}")));
+            types.insert(name, column_type);
+        }
+        Ok(types)
+    }
 }
 
 impl Source {
     pub(super) fn read(&self, options: &ImportOptions, visit: RowVisitor<'_>) -> Result<()> {
         let path = &self.path;
+        let visit = &mut |line, row: RowResult| visit(line, row.map(|row| self.completed(row)));
         match &self.format {
             FileFormat::Csv(file) => file.read(path, options, visit),
             FileFormat::JsonLines => json_lines::read(path, options, visit),
@@ -93,6 +175,14 @@ impl Source {
             }
         }
         .with_context(|| path.display().to_string())
+    }
+
+    fn completed(&self, mut row: Row) -> Row {
+        if !self.shared.is_empty() {
+            let shared = self.shared.iter().map(|(name, value)| (&**name, Some(value.as_ref())));
+            row.changes = row.changes.iter().chain(shared).collect();
+        }
+        row
     }
 }
 
@@ -105,12 +195,8 @@ pub(super) enum ColumnUse {
 }
 
 impl ImportOptions {
-    /// A text file's contents as UTF-8. If that is what it claims to be, it is passed on unchecked.
-    pub(super) fn open_text(&self, path: &Path) -> Result<impl Read + use<>> {
-        let encoding = self.encoding.filter(|encoding| *encoding != encoding_rs::UTF_8);
-        let mut decoder = DecodeReaderBytesBuilder::new();
-        decoder.encoding(encoding).bom_override(true).utf8_passthru(true).strip_bom(true);
-        Ok(decoder.build(File::open(path)?))
+    pub(super) fn is_null(&self, cell: &str) -> bool {
+        self.nulls.iter().any(|null| null.trim_ascii() == cell.trim_ascii())
     }
 
     pub(super) fn use_of(&self, column: &str) -> ColumnUse {
@@ -132,7 +218,7 @@ impl ImportOptions {
         let checked = |&column: &&str| {
             let (usage, name) = (self.use_of(column), excerpt(column));
             let most = limits::NAME_BYTES;
-            if usage != ColumnUse::Ignored && !column.is_empty() {
+            if usage == ColumnUse::Key || (usage != ColumnUse::Ignored && !column.is_empty()) {
                 ensure!(
                     seen.insert(column.to_owned()),
                     "two columns are named {name:?}; rename one"
@@ -145,26 +231,31 @@ impl ImportOptions {
     }
 
     pub(super) fn no_key_among(&self, columns: &[impl AsRef<str>]) -> String {
-        let mut names = columns.iter().take(40).map(|it| format!("{:?}", excerpt(it.as_ref())));
-        format!("it has no column {:?} for --key, but has {}", self.key, names.join(", "))
+        format!("it has no column {:?} for --key, but has {}", self.key, listed(columns))
     }
 
     pub(super) fn entity(&self, key: Option<ValueRef<'_>>) -> RowResult<Key> {
-        let prefix = Key::from(&*self.prefix);
-        match key {
-            Some(ValueRef::String(text)) if !text.is_empty() => Ok(prefix + text),
-            Some(ValueRef::Integer(number)) => Ok(prefix + &number.to_string()),
-            None | Some(ValueRef::String(_)) => Err(in_column(&self.key, "the key is missing")),
-            Some(_) => Err(in_column(&self.key, "a key must be text or an integer")),
+        let text = match key {
+            Some(ValueRef::String(text)) => text,
+            Some(ValueRef::Integer(number)) => &number.to_string(),
+            None => "",
+            Some(_) => return Err(in_column(&self.key, NOT_A_KEY)),
+        };
+        let most = limits::KEY_BYTES;
+        if text.trim().is_empty() || self.is_null(text) {
+            Err(in_column(&self.key, "the key is missing"))
+        } else if self.prefix.len() + text.len() > most {
+            Err(in_column(&self.key, format!("the key is over {most} bytes")))
+        } else {
+            Ok(Key::from(&*self.prefix) + text)
         }
     }
 }
 
-pub(super) fn in_column(column: &str, problem: impl Display) -> String {
-    format!("column {:?}: {problem}", excerpt(column))
+fn listed(columns: impl IntoIterator<Item = impl AsRef<str>>) -> String {
+    columns.into_iter().take(40).map(|it| format!("{:?}", excerpt(it.as_ref()))).join(", ")
 }
 
-pub(super) fn utf8(bytes: &[u8]) -> RowResult<&str> {
-    let advice = "it is not UTF-8; name the file's encoding, as in --encoding windows-1252";
-    str::from_utf8(bytes).map_err(|_| advice.into())
+pub(super) fn in_column(column: &str, problem: impl Display) -> String {
+    format!("column {:?}: {problem}", excerpt(column))
 }

@@ -1,4 +1,4 @@
-//! How text files are read, with no cluster.
+//! How files are read, with no cluster.
 
 use std::sync::Mutex;
 
@@ -111,7 +111,7 @@ fn a_csv_column_has_one_type_that_loses_no_digit() {
     for (cells, expected) in [
         ("1 -2 0", "Integer(1) Integer(-2) Integer(0)"),
         ("1 2.5 1e-05 .5 1.5E3", "Float(1.0) Float(2.5) Float(1e-5) Float(0.5) Float(1500.0)"),
-        ("1.234 5.678", "Float(1.234) Float(5.678)"),
+        ("1.234 0.678", "Float(1.234) Float(0.678)"),
         ("1,234 0,5", "Float(1.234) Float(0.5)"),
         ("0.30000000000000004 0.10000000000000001", "Float(0.30000000000000004) Float(0.1)"),
         (
@@ -134,6 +134,7 @@ fn a_csv_column_has_one_type_that_loses_no_digit() {
         "1 true",
         "1.",
         "1,234 5,678",
+        "1.234 5.678",
         "1,5 1.5",
         "1.234,5",
         "99999999999999999999",
@@ -161,7 +162,8 @@ fn points_that_may_set_off_thousands_are_not_taken_for_decimals() {
     assert_eq!(
         csv("id;kg;price\na;1.200;3,5\n"),
         [
-            r#"note: column "kg" is kept as text, since the mark in its numbers could set off either decimals or thousands"#,
+            r#"note: column "kg" is kept as text, since a.csv:2 has "1.200", whose mark could set off either decimals or thousands; to get numbers, pass --decimal point or --decimal comma"#,
+            r#"note: column "price" is read with decimal commas; see --text"#,
             r#"a kg=String("1.200") price=Float(3.5)"#,
         ]
     );
@@ -242,6 +244,8 @@ fn a_file_that_cannot_be_read_gets_a_message_that_names_the_cause() {
         (csv(",id\n0,a\n"), r#"column 1 has no name, but a.csv:2 has "0" there"#),
         (csv(utf16("id,n\n", u16::to_le_bytes)), "--encoding utf-16le"),
         (csv(endless), "line 2: the row is over 32 MiB"),
+        (json_lines("{\"id\": 1, \"n\": NaN}"), "JSON has no NaN"),
+        (json_lines("{\"id\": 1}\r{\"id\": 2}"), "not with CR alone"),
         (json_lines("[{\"id\": 1}]"), "see line 1: it is not a JSON object"),
         (json_lines("{\n \"id\": 1\n}"), "see line 1: its JSON is cut short"),
         (json_lines("{\"key\": 1}"), r#"no column "id" for --key, but has "key""#),
@@ -271,4 +275,37 @@ fn json_lines_keep_their_types() {
     ];
     assert_eq!(json_lines(text), expected);
     assert_eq!(json_lines(utf16(&format!("\u{feff}{text}"), u16::to_le_bytes)), expected);
+}
+
+#[test]
+fn a_row_whose_key_is_too_long_has_no_say_in_the_types() {
+    assert_eq!(csv(format!("id,n\na,1\n{},x\n", "k".repeat(600)))[0], "a n=Integer(1)");
+}
+
+#[test]
+fn two_unnamed_columns_cannot_both_be_the_key() {
+    assert!(ImportOptions::default().uses_of(&["", "", "n"]).is_err());
+}
+
+#[test]
+fn a_two_level_parquet_list_is_one_list() {
+    use parquet::data_type::Int32Type;
+    use parquet::file::writer::SerializedFileWriter;
+
+    let schema =
+        "message m { required int32 id; required group bays (LIST) { repeated int32 array; } }";
+    let schema = parquet::schema::parser::parse_message_type(schema).unwrap();
+    let mut file =
+        SerializedFileWriter::new(Vec::new(), schema.into(), Default::default()).unwrap();
+    let mut group = file.next_row_group().unwrap();
+    for (values, defined, repeated) in
+        [(&[7][..], None, None), (&[1, 2], Some(&[1, 1][..]), Some(&[0, 1][..]))]
+    {
+        let mut column = group.next_column().unwrap().unwrap();
+        column.typed::<Int32Type>().write_batch(values, defined, repeated).unwrap();
+        column.close().unwrap();
+    }
+    group.close().unwrap();
+    let said = read_with(Default::default(), &[("a.parquet", &file.into_inner().unwrap())]);
+    assert_eq!(said, [r#"7 bays=String("[1,2]")"#]);
 }

@@ -1,13 +1,17 @@
 //! Finds a CSV file's delimiter and header, from the one thing known: the header names the key.
+//!
+//! A title or a row of data may name it too. Where that leaves two readings, the user must choose.
 
 use std::cmp::Reverse;
 use std::io::Read;
 
 use anyhow::{Result, anyhow, bail, ensure};
+use itertools::Itertools;
 
-use super::records::{Record, Records, is_blank};
+use super::records::{Dialect, Record, Records, is_blank};
 use crate::import::ImportOptions;
-use crate::import::source::utf8;
+use crate::import::text::{utf8, without_mark};
+use crate::import::types::{self, Evidence};
 
 const DELIMITERS: [u8; 4] = *b",;\t|";
 /// The header is looked for in this much of the file.
@@ -15,69 +19,180 @@ const SAMPLE_BYTES: u64 = 2 << 20;
 const SAMPLE_RECORDS: usize = 100;
 
 pub(super) struct Header {
-    pub delimiter: u8,
-    pub line: u64,
+    pub dialect: Dialect,
+    pub record: Record,
     pub names: Vec<String>,
     /// Something other than blank lines comes before it.
     pub has_title: bool,
 }
 
-struct Candidate {
-    delimiter: u8,
-    record: Record,
-    has_title: bool,
-    /// The next record has more cells filled, as it would after a title.
-    is_outdone: bool,
+/// The first records, as one delimiter divides them.
+struct Sample {
+    dialect: Dialect,
+    records: Vec<Record>,
+}
+
+/// A record of a sample, with those around it.
+#[derive(Clone, Copy)]
+struct Candidate<'a> {
+    dialect: Dialect,
+    above: &'a [Record],
+    record: &'a Record,
+    next: Option<&'a Record>,
 }
 
 impl Header {
-    pub(super) fn find(text: impl Read, options: &ImportOptions) -> Result<Self> {
-        let mut sample = Vec::new();
-        text.take(SAMPLE_BYTES).read_to_end(&mut sample)?;
-        let candidates = candidates(&sample)?;
-        let is_key = |cell: &[u8]| cell.trim_ascii() == options.key.as_bytes();
-        let mut keyed =
-            Vec::from_iter(candidates.iter().filter(|it| it.record.cells.iter().any(is_key)));
-        keyed.sort_by_key(|it| (it.record.line, Reverse(filled(&it.record)), !it.is_outdone));
+    pub(super) fn find(file: impl Read, options: &ImportOptions) -> Result<Self> {
+        let (mut text, key) = (Vec::new(), options.key.as_bytes());
+        file.take(SAMPLE_BYTES).read_to_end(&mut text)?;
+        let samples: Vec<_> =
+            DELIMITERS.iter().map(|it| Sample::new(&text, *it, options)).try_collect()?;
+        let mut all = Vec::from_iter(samples.iter().flat_map(Sample::candidates));
+        if let Some(line) = options.header_line {
+            all.retain(|it| it.record.line == line);
+            ensure!(!all.is_empty(), "no row starts on line {line}, for --header-line");
+        }
+        all.sort_by_key(|it| (it.record.line, Reverse(filled(it.record))));
+        let mut keyed = Vec::from_iter(all.iter().filter(|it| place_of(key, it.record).is_some()));
         keyed.dedup_by_key(|it| it.record.line);
-        // A title may have the key's name in it too. But so may a row, and that must not be taken
-        // for the header just because the real one leaves a column unnamed.
-        let is_title = |it: &Candidate| {
-            it.is_outdone && it.record.cells.iter().skip(filled(&it.record)).all(is_blank)
-        };
-        let Some(found) = keyed.iter().find(|it| !is_title(it)).or(keyed.first()) else {
+        let is_title = |it: &Candidate| keyed.iter().any(|header| it.is_title_of(header, key));
+        let Some(found) = keyed.iter().find(|it| !is_title(it)) else {
             ensure!(
-                !sample.contains(&0),
+                !text.contains(&0),
                 "it is not text, or is UTF-16 with no byte-order mark and needs --encoding utf-16le"
             );
-            let widest =
-                candidates.iter().min_by_key(|it| (Reverse(filled(&it.record)), it.record.line));
+            let widest = all.iter().min_by_key(|it| Reverse(filled(it.record)));
             let Some(widest) = widest else { bail!("it is empty") };
-            bail!(options.no_key_among(&names(&widest.record)?));
+            bail!(options.no_key_among(&names(widest.record)?));
         };
-        let Candidate { delimiter, ref record, has_title, .. } = **found;
-        ensure!(record.runs_on_to.is_none(), "line {}: a quote is left open", record.line);
-        Ok(Self { delimiter, line: record.line, names: names(record)?, has_title })
+        let (record, line) = (found.record.clone(), found.record.line);
+        ensure!(!record.runs_on, "line {line}: a quote is left open");
+        let readings = all.iter().filter(|it| it.record.line == line && it.record.cells.len() > 1);
+        if let Some(rival) = readings.filter_map(|it| it.rival_above(key)).next() {
+            bail!(
+                "line {line} names the key, but line {} may be the header: {}. Correct --key, or \
+                 pass --header-line {line}",
+                rival.line,
+                options.no_key_among(&names(rival)?)
+            );
+        }
+        let dialect = Dialect { is_padded: is_padded(&text, found)?, ..found.dialect };
+        Ok(Self { dialect, names: names(&record)?, record, has_title: !found.above.is_empty() })
+    }
+
+    /// Files that were joined end to end repeat their header.
+    pub(super) fn is_repeated_by(&self, record: &Record) -> bool {
+        labels(record).eq(labels(&self.record))
+    }
+
+    /// Fails if a later record may be a header too. `columns` has what the rows between them show.
+    pub(super) fn check_is_only_one(
+        &self,
+        record: &Record,
+        columns: &[Evidence],
+        options: &ImportOptions,
+    ) -> Result<()> {
+        let (key, first, line) = (options.key.as_bytes(), self.record.line, record.line);
+        if !labels(record).any(|cell| cell.eq_ignore_ascii_case(key)) {
+            return Ok(());
+        }
+        let named = || labels(&self.record).filter(|name| !name.is_empty());
+        let shared =
+            named().filter(|name| labels(record).any(|it| it.eq_ignore_ascii_case(name))).count();
+        ensure!(
+            shared < named().count().max(2),
+            "line {line} is another header than line {first}; save each table as a file of its own"
+        );
+        let own_place = place_of(key, &self.record);
+        let is_suspect = |place: usize| {
+            // A title has a label before the key's name, and a header has no numbers.
+            let may_follow_title = own_place != Some(0)
+                && line - first < SAMPLE_RECORDS as u64
+                && labels(record).all(|cell| utf8(cell).is_ok_and(types::is_text));
+            Some(place) == own_place
+                || record.follows_gap
+                || may_follow_title
+                || columns.get(place).is_some_and(Evidence::is_typed)
+        };
+        let names_key = !key.is_empty() && place_of(key, record).is_some_and(is_suspect);
+        ensure!(
+            options.header_line.is_some() || !(shared > 1 || names_key),
+            "lines {first} and {line} both name the key, and either may be the header; say which \
+             with --header-line, or if both are, save each table as a file of its own"
+        );
+        Ok(())
     }
 }
 
-/// The first records, as each delimiter divides them.
-fn candidates(sample: &[u8]) -> Result<Vec<Candidate>> {
-    let mut all = Vec::new();
-    for delimiter in DELIMITERS {
-        let (mut records, mut found) = (Records::new(sample, delimiter), Vec::<Candidate>::new());
-        while found.len() < SAMPLE_RECORDS
-            && let Some(record) = records.next()?.cloned()
+impl Sample {
+    fn new(text: &[u8], delimiter: u8, options: &ImportOptions) -> Result<Self> {
+        let has_quotes = options.quotes != Some(false);
+        let dialect = Dialect { delimiter, has_quotes, is_padded: true };
+        let (mut reader, mut records) = (Records::new(text, dialect), Vec::new());
+        while records.len() < SAMPLE_RECORDS
+            && let Some(record) = reader.next()?
         {
-            if let Some(previous) = found.last_mut() {
-                previous.is_outdone = filled(&record) > filled(&previous.record);
+            if Some(record.line) >= options.header_line {
+                records.push(record.clone());
             }
-            let has_title = !found.is_empty();
-            found.push(Candidate { delimiter, record, has_title, is_outdone: false });
         }
-        all.append(&mut found);
+        Ok(Self { dialect, records })
     }
-    Ok(all)
+
+    fn candidates(&self) -> impl Iterator<Item = Candidate<'_>> {
+        self.records.iter().enumerate().map(|(nth, record)| {
+            let (above, next) = (&self.records[..nth], self.records.get(nth + 1));
+            Candidate { dialect: self.dialect, above, record, next }
+        })
+    }
+}
+
+impl Candidate<'_> {
+    /// Whether it is like `Sorted by,id`, above a table that is wider.
+    fn is_title_of(&self, header: &Self, key: &[u8]) -> bool {
+        let (own, wider) = (self.record.width(), header.record.width());
+        self.record.line < header.record.line
+            && own < wider
+            && (own == 1 || place_of(key, self.record) != Some(0))
+            && (own == 1 || self.dialect.delimiter == header.dialect.delimiter)
+            && header.next.is_some_and(|row| row.cells.len() >= wider)
+    }
+
+    /// A record above that may be the header of a table in which this one is a row.
+    fn rival_above(&self, key: &[u8]) -> Option<&Record> {
+        let mut as_wide = self.above.iter().filter(|it| it.width() >= self.record.width());
+        let first = as_wide.next()?;
+        let is_set_apart = self.record.follows_gap && !self.next.is_some_and(|it| it.follows_gap);
+        let is_title = is_set_apart
+            && as_wide.next().is_none()
+            && !labels(first).any(|cell| cell.eq_ignore_ascii_case(key));
+        (!is_title).then_some(first)
+    }
+}
+
+/// Whether the header has a space beside each of its delimiters.
+fn is_padded(text: &[u8], header: &Candidate) -> Result<bool> {
+    let mut records = Records::new(text, Dialect { is_padded: false, ..header.dialect });
+    while let Some(record @ Record { cells, quoted, .. }) = records.next()? {
+        if record.line == header.record.line {
+            let bare = |place| if quoted.contains(&place) { &[][..] } else { &cells[place] };
+            let has_space = |at| bare(at - 1).ends_with(b" ") || bare(at).starts_with(b" ");
+            return Ok(record.width() > 1 && (1..record.width()).all(has_space));
+        }
+    }
+    Ok(false)
+}
+
+/// A record's cells as names. Behind a byte-order mark, the parser has left quotes in place.
+fn labels(record: &Record) -> impl Iterator<Item = &[u8]> {
+    record.cells.iter().take(record.width()).map(|cell| match without_mark(cell) {
+        rest @ [b'"', name @ .., b'"'] if rest.len() < cell.len() => name.trim_ascii(),
+        name => name.trim_ascii(),
+    })
+}
+
+fn place_of(name: &[u8], record: &Record) -> Option<usize> {
+    labels(record).position(|cell| cell == name)
 }
 
 fn filled(record: &Record) -> usize {
@@ -85,6 +200,7 @@ fn filled(record: &Record) -> usize {
 }
 
 fn names(record: &Record) -> Result<Vec<String>> {
-    let names = record.cells.iter().map(|cell| utf8(cell.trim_ascii()).map(String::from));
+    let names = labels(record).pad_using(record.cells.len(), |_| b"");
+    let names = names.map(|name| utf8(name).map(String::from));
     names.collect::<Result<_, _>>().map_err(|why| anyhow!("line {}: {why}", record.line))
 }

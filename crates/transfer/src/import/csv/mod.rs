@@ -2,21 +2,20 @@
 
 mod header;
 mod records;
-mod types;
 
 use std::path::Path;
 
 use anyhow::{Result, bail, ensure};
 use indexmap::IndexMap;
-use meridian_model::ValueRef;
 use meridian_model::api::excerpt;
+use meridian_model::{Key, ValueRef, limits};
 
 use self::header::Header;
-use self::records::{Record, Records, is_blank};
-use self::types::{ColumnType, DecimalMark, Evidence};
+use self::records::{Dialect, Record, Records};
 use super::ImportOptions;
-use super::source::{ColumnUse, Row, RowResult, RowVisitor, in_column, utf8};
-use crate::Observer;
+use super::source::{ColumnUse, Row, RowResult, RowVisitor, Survey, in_column};
+use super::text::{TextFile, utf8};
+use super::types::{ColumnType, Evidence};
 
 pub(super) struct CsvFile {
     header: Header,
@@ -24,37 +23,29 @@ pub(super) struct CsvFile {
     columns: Vec<(ColumnUse, ColumnType)>,
 }
 
-/// What the first pass has seen of the CSV files.
-#[derive(Default)]
-pub(super) struct CsvSurvey {
-    columns: IndexMap<String, Evidence>,
-    delimiters: Vec<u8>,
-}
+/// A row's entity, and the cells that have an attribute's value, each with its column.
+type SplitRecord<'a> = (Key, Vec<(usize, &'a str)>);
 
-impl CsvSurvey {
-    /// Reads a whole file. Its columns are text until [`Self::settle_types`].
-    pub(super) fn add(
-        &mut self,
-        path: &Path,
-        options: &ImportOptions,
-        observer: &dyn Observer,
-        count: &mut dyn FnMut(u64),
-    ) -> Result<CsvFile> {
-        let file = CsvFile::open(path, options)?;
-        let (Header { delimiter, line, names, has_title }, shown) = (&file.header, path.display());
-        if *has_title {
-            observer
-                .note(&format!("{shown}: the header is line {line}; what is above it is skipped"));
+impl CsvFile {
+    /// Reads a whole file. Its columns are text until [`Self::set_types`].
+    pub(super) fn survey(path: &Path, survey: &mut Survey<'_>) -> Result<Self> {
+        let (options, shown) = (survey.options, path.display());
+        let file = Self::open(path, options)?;
+        let header @ Header { dialect, names, .. } = &file.header;
+        if header.has_title {
+            let line = header.record.line;
+            survey.note(format!("{shown}: the header is line {line}; what is above it is skipped"));
         }
-        self.delimiters.push(*delimiter);
-        let places = Vec::from_iter(names.iter().map(|name| {
-            let entry = self.columns.entry(name.clone());
-            let place = entry.index();
-            entry.or_default();
-            place
-        }));
+        if dialect.is_padded {
+            survey
+                .note(format!("{shown}: spaces around cells are dropped, as the header has them"));
+        }
+        let mut columns = Vec::from_iter(names.iter().map(|_| Evidence::default()));
+        let mut remark = file.check_quotes(&header.record, options)?;
         file.for_each_record(path, options, |record| {
-            count(1);
+            survey.count_row();
+            header.check_is_only_one(record, &columns, options)?;
+            remark = remark.take().or(file.check_quotes(record, options)?);
             let Ok((_, cells)) = file.split(record, options) else { return Ok(()) };
             for (column, cell) in cells {
                 let describe = || format!("{shown}:{} has {:?}", record.line, excerpt(cell));
@@ -64,64 +55,35 @@ impl CsvSurvey {
                         "column {nth} has no name, but {found} there; name it, or pass --ignore ''"
                     );
                 }
-                self.columns[places[column]].add(cell, describe);
+                columns[column].add(cell, options.decimal, describe);
             }
             Ok(())
         })?;
+        remark.into_iter().for_each(|remark| survey.note(format!("{shown}: {remark}")));
+        // Commas divide cells where points mark decimals. Another column can only put that in doubt.
+        let trusts_points =
+            dialect.delimiter == b',' && !columns.iter().any(Evidence::has_decimal_comma);
+        for (name, evidence) in names.iter().zip(columns) {
+            survey.add_evidence(name, evidence, trusts_points);
+        }
         Ok(file)
     }
 
-    pub(super) fn settle_types<'a>(
-        &self,
-        files: impl Iterator<Item = &'a mut CsvFile>,
-        options: &ImportOptions,
-        observer: &dyn Observer,
-    ) -> Result<()> {
-        for name in &options.text {
-            ensure!(
-                self.columns.contains_key(name),
-                "no CSV file has a column {name:?} for --text"
-            );
-        }
-        let is_proven = |mark| self.columns.values().any(|column| column.proves(mark));
-        let [has_commas, has_semicolons] = b",;".map(|it| self.delimiters.contains(&it));
-        let usual = match (is_proven(DecimalMark::Point), is_proven(DecimalMark::Comma)) {
-            // Between commas, "8,10" may well be a list, and "1,234" over a thousand.
-            (false, true) if !has_commas => Some(DecimalMark::Comma),
-            // Semicolons are the custom where 1.234 is over a thousand.
-            (has_points, false) if has_points || !has_semicolons => Some(DecimalMark::Point),
-            _ => None,
-        };
-        let inferred = self.columns.iter().filter(|(name, _)| !options.text.contains(name));
-        let types = IndexMap::<_, _>::from_iter(inferred.map(|(name, evidence)| {
-            let column_type = evidence.column_type(usual).unwrap_or_else(|why| {
-                observer.note(&format!("column {name:?} is kept as text, since {why}"));
-                ColumnType::Text
-            });
-            if has_commas && column_type == ColumnType::Float(DecimalMark::Comma) {
-                observer.note(&format!("column {name:?} is read with decimal commas; see --text"));
-            }
-            (name, column_type)
-        }));
-        for file in files {
-            for (name, (_, column_type)) in file.header.names.iter().zip(&mut file.columns) {
-                *column_type = types.get(&name).copied().unwrap_or(ColumnType::Text);
-            }
-        }
-        Ok(())
-    }
-}
-
-/// A row's key, and the cells that have an attribute's value, each with its column.
-type SplitRecord<'a> = (&'a str, Vec<(usize, &'a str)>);
-
-impl CsvFile {
     fn open(path: &Path, options: &ImportOptions) -> Result<Self> {
-        let header = Header::find(options.open_text(path)?, options)?;
-        let named = header.names.iter().rposition(|name| !name.is_empty()).map_or(0, |it| it + 1);
-        let uses =
-            options.uses_of(&Vec::from_iter(header.names[..named].iter().map(|it| &**it)))?;
+        let header = Header::find(TextFile::open(path, options.encoding)?, options)?;
+        let named = &header.names[..header.record.width()];
+        let uses = options.uses_of(&Vec::from_iter(named.iter().map(|it| &**it)))?;
         Ok(Self { header, columns: uses.into_iter().map(|it| (it, ColumnType::Text)).collect() })
+    }
+
+    pub(super) fn names(&self) -> &[String] {
+        &self.header.names
+    }
+
+    pub(super) fn set_types(&mut self, types: &IndexMap<String, ColumnType>) {
+        for (name, (_, column_type)) in self.header.names.iter().zip(&mut self.columns) {
+            *column_type = types[name];
+        }
     }
 
     pub(super) fn read(
@@ -139,58 +101,87 @@ impl CsvFile {
         options: &ImportOptions,
         mut visit: impl FnMut(&Record) -> Result<()>,
     ) -> Result<()> {
-        let Header { delimiter, line, names, .. } = &self.header;
-        let mut records = Records::new(options.open_text(path)?, *delimiter);
+        let header = &self.header;
+        let mut records = Records::new(TextFile::open(path, options.encoding)?, header.dialect);
         while let Some(record) = records.next()? {
-            // Files that were joined end to end repeat their header, and any byte-order mark.
-            let cells = record.cells.iter();
-            let cells =
-                cells.map(|it| it.strip_prefix("\u{feff}".as_bytes()).unwrap_or(it).trim_ascii());
-            if record.line > *line && !cells.eq(names.iter().map(String::as_bytes)) {
+            if record.line > header.record.line && !header.is_repeated_by(record) {
                 visit(record)?;
             }
         }
         Ok(())
     }
 
-    fn split<'a>(&self, record: &'a Record, options: &ImportOptions) -> RowResult<SplitRecord<'a>> {
-        if let Some(last) = record.runs_on_to {
-            return Err(format!(
-                "a quote is left open, and takes in everything through line {last}"
-            ));
-        }
-        if record.has_stray_quote {
-            let advice = "quote the whole cell, and double each quote inside it";
-            return Err(format!("a cell goes on after its closing quote; {advice}"));
-        }
-        let (found, named) = (record.cells.len(), self.columns.len());
+    /// Fails if two stray quotes may have made one cell of several rows. If the delimiters in that
+    /// cell are spaced as in an address, and the file's are not, it only gives a remark.
+    fn check_quotes(&self, record: &Record, options: &ImportOptions) -> Result<Option<String>> {
+        let Dialect { delimiter, is_padded, .. } = self.header.dialect;
+        let cell = record.cell_of_rows(
+            delimiter,
+            self.columns.len()..=self.names().len().max(record.cells.len()),
+        );
+        let (Some(cell), None) = (cell, options.quotes) else { return Ok(None) };
+        let doubt = format!(
+            "quotes make one row of lines {} to {}, which look like rows of their own; pass \
+             --quotes text if they are",
+            record.line, record.last_line
+        );
+        let is_spaced = cell.split(|it| *it == delimiter).skip(1).all(|it| it.starts_with(b" "));
+        let is_prose = is_spaced && !is_padded && b",;".contains(&delimiter);
+        ensure!(is_prose, "{doubt}, or else --quotes enclose");
+        Ok(Some(doubt))
+    }
+
+    fn check_shape(&self, record: &Record, options: &ImportOptions) -> RowResult<()> {
+        let (found, named, last) = (record.cells.len(), self.columns.len(), record.last_line);
         let ignores_unnamed = options.ignored.iter().any(String::is_empty);
         let allowed = if ignores_unnamed { self.header.names.len() } else { named };
-        if found < named || (found > allowed && !record.cells.iter().skip(allowed).all(is_blank)) {
-            return Err(format!("it has {found} cells, and the header names {named} columns"));
+        if record.runs_on {
+            Err(format!("a quote is left open, and takes in everything through line {last}"))
+        } else if record.has_stray_quote {
+            let advice = "quote the whole cell and double each quote inside it, or see --quotes";
+            Err(format!("a cell goes on after its closing quote; {advice}"))
+        } else if found < named || record.width() > allowed {
+            let extent = if last > record.line { &format!(" through line {last}") } else { "" };
+            Err(format!("it has {found} cells{extent}, and the header names {named} columns"))
+        } else {
+            Ok(())
         }
-        let (mut key, mut cells) = (None, Vec::with_capacity(named));
+    }
+
+    fn split<'a>(&self, record: &'a Record, options: &ImportOptions) -> RowResult<SplitRecord<'a>> {
+        self.check_shape(record, options)?;
+        let (mut key, mut cells) = (None, Vec::with_capacity(self.columns.len()));
         for (column, (cell, (usage, _))) in record.cells.iter().zip(&self.columns).enumerate() {
-            let is_null = || options.nulls.iter().any(|null| null.as_bytes() == cell.trim_ascii());
-            match usage {
-                ColumnUse::Key if !is_blank(cell) => key = Some(utf8(cell)?),
-                ColumnUse::Attribute(_) if !cell.is_empty() && !is_null() => {
-                    cells.push((column, utf8(cell)?));
+            if *usage == ColumnUse::Ignored {
+                continue;
+            }
+            let is_bare = || record.quoted.binary_search(&column).is_err();
+            let is_padded = self.header.dialect.is_padded && is_bare();
+            let cell = utf8(if is_padded { cell.trim_ascii() } else { cell })?;
+            let fault = |why: &str| Err(in_column(&self.names()[column], why));
+            if *usage == ColumnUse::Key {
+                key = Some(options.entity(Some(ValueRef::String(cell)))?);
+                let is_unseen = |it: char| it.is_whitespace() || it == '\u{feff}';
+                if cell.trim_matches(is_unseen) != cell && is_bare() {
+                    return fault("the key has spaces around it; remove them, or quote the cell");
                 }
-                _ => {}
+            } else if cell.len() > limits::VALUE_BYTES {
+                return fault(&format!("the value is over {} bytes", limits::VALUE_BYTES));
+            } else if !cell.is_empty() && !options.is_null(cell) {
+                cells.push((column, cell));
             }
         }
-        Ok((key.ok_or_else(|| in_column(&options.key, "the key is missing"))?, cells))
+        Ok((key.expect("the header names the key"), cells))
     }
 
     fn row(&self, record: &Record, options: &ImportOptions) -> RowResult {
-        let (key, cells) = self.split(record, options)?;
+        let (entity, cells) = self.split(record, options)?;
         let changes = cells.into_iter().filter_map(|(column, cell)| {
             let name = &self.header.names[column];
-            let value = self.columns[column].1.value(cell).map_err(|why| in_column(name, why));
+            let value = self.columns[column].1.value(cell, options.decimal);
+            let value = value.map_err(|why| in_column(name, why));
             Some(value.transpose()?.map(|value| (name, Some(value))))
         });
-        let changes = changes.collect::<RowResult<_>>()?;
-        Ok(Row { entity: options.entity(Some(ValueRef::String(key)))?, changes })
+        Ok(Row { entity, changes: changes.collect::<RowResult<_>>()? })
     }
 }

@@ -5,15 +5,25 @@
 
 use std::collections::VecDeque;
 use std::io::{self, Read};
+use std::ops::RangeInclusive;
 
 use anyhow::{Context, Result};
 use csv::{ByteRecord, Reader, ReaderBuilder};
 
 use crate::import::source::ROW_BYTES;
 
+#[derive(Clone, Copy)]
+pub(super) struct Dialect {
+    pub delimiter: u8,
+    /// A quote at the start of a cell encloses it.
+    pub has_quotes: bool,
+    /// The spaces around a delimiter are no part of any cell.
+    pub is_padded: bool,
+}
+
 pub(super) struct Records<R> {
     reader: Reader<Recorder<R>>,
-    delimiter: u8,
+    dialect: Dialect,
     lines: LineCounter,
     record: Record,
 }
@@ -22,24 +32,35 @@ pub(super) struct Records<R> {
 pub(super) struct Record {
     pub cells: ByteRecord,
     pub line: u64,
-    /// If a stray quote has made it run on: the line that it ends on.
-    pub runs_on_to: Option<u64>,
+    pub last_line: u64,
+    /// The places of the cells that are enclosed in quotes.
+    pub quoted: Vec<usize>,
+    /// An empty row comes just before it.
+    pub follows_gap: bool,
+    /// A stray quote has made it take in what follows.
+    pub runs_on: bool,
     /// A cell goes on after its closing quote, so the parser has dropped quotes that may be text.
     pub has_stray_quote: bool,
 }
 
 impl<R: Read> Records<R> {
-    pub(super) fn new(text: R, delimiter: u8) -> Self {
+    pub(super) fn new(text: R, dialect: Dialect) -> Self {
         let mut builder = ReaderBuilder::new();
-        builder.delimiter(delimiter).has_headers(false).flexible(true);
-        let reader = builder.from_reader(Recorder { text, unparsed: VecDeque::new() });
+        builder.delimiter(dialect.delimiter).quoting(dialect.has_quotes);
+        builder.has_headers(false).flexible(true);
+        let reader = builder.from_reader(Recorder {
+            text,
+            dialect,
+            quoting: Quoting::CellStart,
+            unparsed: VecDeque::new(),
+        });
         let lines = LineCounter { line: 1, previous: 0 };
-        Self { reader, delimiter, lines, record: Record::default() }
+        Self { reader, dialect, lines, record: Record::default() }
     }
 
     /// The next record that is not blank.
     pub(super) fn next(&mut self) -> Result<Option<&Record>> {
-        let Self { reader, delimiter, lines, record } = self;
+        let Self { reader, dialect, lines, record } = self;
         loop {
             let start = reader.position().byte();
             let has_read = reader.read_byte_record(&mut record.cells);
@@ -48,20 +69,59 @@ impl<R: Read> Records<R> {
             }
             let length = (reader.position().byte() - start) as usize;
             let (mut span, mut quoting, mut is_loose) = (None, Quoting::CellStart, false);
+            let (mut place, mut has_stray_quote) = (0, false);
+            record.quoted.clear();
             for byte in reader.get_mut().unparsed.drain(..length) {
                 if !lines.ends_line(byte) {
                     span.get_or_insert((lines.line, 0)).1 = lines.line;
                 }
-                quoting = quoting.after(byte, *delimiter);
-                is_loose |= matches!(quoting, Quoting::Padded | Quoting::Stray);
+                let next = quoting.after(byte, *dialect);
+                if (quoting, next) == (Quoting::Closed, Quoting::CellStart) {
+                    record.quoted.push(place);
+                }
+                place += usize::from(next == Quoting::CellStart && byte == dialect.delimiter);
+                quoting = next;
+                has_stray_quote |= quoting == Quoting::Stray;
+                is_loose |= has_stray_quote || (quoting == Quoting::Padded && !dialect.is_padded);
             }
+            record.quoted.extend((quoting == Quoting::Closed).then_some(place));
             if let Some((first, last)) = span.filter(|_| !record.cells.iter().all(is_blank)) {
-                record.has_stray_quote = quoting == Quoting::Stray;
-                let runs_on = quoting == Quoting::Open || (is_loose && last > first);
-                (record.line, record.runs_on_to) = (first, runs_on.then_some(last));
+                record.has_stray_quote = has_stray_quote;
+                record.runs_on = quoting == Quoting::Open || (is_loose && last > first);
+                record.follows_gap = first > record.last_line + 1;
+                (record.line, record.last_line) = (first, last);
                 return Ok(Some(record));
             }
         }
+    }
+}
+
+impl Record {
+    /// How many cells it has, through the last that is not blank.
+    pub(super) fn width(&self) -> usize {
+        self.cells.iter().rposition(|cell| !is_blank(cell)).map_or(0, |last| last + 1)
+    }
+
+    /// A cell of several lines, most of which would have as many cells as a row if quotes were text.
+    pub(super) fn cell_of_rows(&self, delimiter: u8, row: RangeInclusive<usize>) -> Option<&[u8]> {
+        if self.last_line == self.line || self.runs_on {
+            return None;
+        }
+        let has_rows = |&(place, cell): &(usize, &[u8])| {
+            let lines = Vec::from_iter(cell.split(|byte| b"\r\n".contains(byte)));
+            let (last, mut rows, mut others) = (lines.len() - 1, 0, 0);
+            for (nth, line) in lines.into_iter().enumerate() {
+                let before = if nth == 0 { place } else { 0 };
+                let after = if nth == last { self.cells.len() - 1 - place } else { 0 };
+                if row.contains(&(before + line.split(|it| *it == delimiter).count() + after)) {
+                    rows += 1;
+                } else if nth == 0 || nth == last || !is_blank(line) {
+                    others += 1;
+                }
+            }
+            rows > 1 && rows >= others
+        };
+        self.cells.iter().enumerate().find(has_rows).map(|(_, cell)| cell)
     }
 }
 
@@ -77,19 +137,19 @@ enum Quoting {
     Closed,
     /// Only spaces have followed the closing quote.
     Padded,
-    /// Some cell went on after its closing quote.
+    /// The cell went on after its closing quote.
     Stray,
 }
 
 impl Quoting {
-    fn after(self, byte: u8, delimiter: u8) -> Self {
+    fn after(self, byte: u8, Dialect { delimiter, has_quotes, .. }: Dialect) -> Self {
         match (self, byte) {
             (Self::Open, b'"') => Self::Closed,
-            (Self::Open | Self::Stray, _) => self,
-            (Self::CellStart | Self::Closed, b'"') => Self::Open,
+            (Self::Open, _) => self,
+            (Self::CellStart | Self::Closed, b'"') if has_quotes => Self::Open,
             _ if byte == delimiter || byte == b'\r' || byte == b'\n' => Self::CellStart,
             (Self::Closed | Self::Padded, b' ') => Self::Padded,
-            (Self::Closed | Self::Padded, _) => Self::Stray,
+            (Self::Closed | Self::Padded | Self::Stray, _) => Self::Stray,
             (Self::CellStart | Self::Unquoted, _) => Self::Unquoted,
         }
     }
@@ -108,9 +168,12 @@ impl LineCounter {
     }
 }
 
-/// Keeps a copy of what the parser has read and not yet returned as a record.
+/// Keeps a copy of what the parser has read and not yet returned as a record. It drops the padding
+/// before a cell, behind which the parser would see no quote.
 struct Recorder<R> {
     text: R,
+    dialect: Dialect,
+    quoting: Quoting,
     unparsed: VecDeque<u8>,
 }
 
@@ -122,8 +185,30 @@ impl<R: Read> Read for Recorder<R> {
                 "the row is over {most} MiB; is a quote left open?"
             )));
         }
-        let length = self.text.read(buffer)?;
+        let length = if self.dialect.is_padded {
+            self.read_unpadded(buffer)?
+        } else {
+            self.text.read(buffer)?
+        };
         self.unparsed.extend(&buffer[..length]);
         Ok(length)
+    }
+}
+
+impl<R: Read> Recorder<R> {
+    fn read_unpadded(&mut self, buffer: &mut [u8]) -> io::Result<usize> {
+        loop {
+            let (length, mut kept) = (self.text.read(buffer)?, 0);
+            for at in 0..length {
+                if (self.quoting, buffer[at]) != (Quoting::CellStart, b' ') {
+                    self.quoting = self.quoting.after(buffer[at], self.dialect);
+                    buffer[kept] = buffer[at];
+                    kept += 1;
+                }
+            }
+            if kept > 0 || length == 0 {
+                return Ok(kept);
+            }
+        }
     }
 }

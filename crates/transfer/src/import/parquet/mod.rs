@@ -1,92 +1,183 @@
 //! Parquet files, read a page at a time.
 
+mod raw;
+mod schema;
 mod values;
 
 use std::fs::File;
+use std::panic::{AssertUnwindSafe, catch_unwind};
 use std::path::Path;
+use std::sync::Arc;
 
-use anyhow::{Context, Result, ensure};
-use meridian_model::{Name, Value};
+use anyhow::{Context, Result, anyhow, bail, ensure};
+use itertools::Itertools;
+use meridian_model::Value;
 use parquet::file::reader::{FileReader, SerializedFileReader};
-use parquet::record::Field;
-use parquet::schema::types::{Type, TypePtr};
+use parquet::record::Row as Record;
+use parquet::record::reader::TreeBuilder;
+use parquet::schema::types::{SchemaDescPtr, SchemaDescriptor, Type, TypePtr};
 
+use self::raw::PlainRowGroup;
+use self::schema::Column;
 use super::ImportOptions;
-use super::source::{ColumnUse, Row, RowResult, RowVisitor, in_column};
-use crate::attribute_map::AttributeMap;
+use super::source::{ColumnUse, Row, RowResult, RowVisitor, Survey, in_column};
+use crate::attribute_map::{AttributeMap, KEY_COLUMN, is_shown_as};
+use crate::checksum;
 
 /// The rows that are decoded at once. Each value in them may be a megabyte.
 const BATCH_ROWS: usize = 64;
 
 pub(super) struct ParquetFile {
     reader: SerializedFileReader<File>,
+    attributes: AttributeMap,
     /// Those that are not ignored.
-    columns: Vec<(TypePtr, ColumnUse)>,
+    columns: Vec<UsedColumn>,
+}
+
+struct UsedColumn {
+    own: Column,
+    usage: ColumnUse,
+    /// In an export, the columns that have some of its values in their first types.
+    copies: Vec<Column>,
 }
 
 impl ParquetFile {
-    pub(super) fn open(path: &Path, options: &ImportOptions) -> Result<Self> {
-        let reader = SerializedFileReader::new(File::open(path)?);
-        let reader = reader.context("it is not Parquet, or is cut short")?;
-        let metadata = reader.metadata().file_metadata();
-        let (fields, AttributeMap(renamed)) =
-            (metadata.schema().get_fields(), AttributeMap::read(metadata)?);
-        let uses = options.uses_of(&Vec::from_iter(fields.iter().map(|field| field.name())))?;
-        let mut columns = Vec::from_iter(fields.iter().cloned().zip(uses));
-        columns.retain(|(_, usage)| *usage != ColumnUse::Ignored);
-        for (field, usage) in &mut columns {
-            let name = field.name();
-            ensure!(!name.is_empty(), "a column has no name; leave it out with --ignore ''");
-            ensure!(
-                values::is_supported(field),
-                "column {name:?} has intervals, variants or empty groups; cast it to text, or leave \
-                 it out with --ignore"
-            );
-            if let (ColumnUse::Attribute(attribute), Some(original)) = (usage, renamed.get(name)) {
-                attribute.clone_from(original);
-            }
-        }
-        Ok(Self { reader, columns })
+    /// Reads a whole file. Gives the names of its columns, and of the attributes that they stand for.
+    pub(super) fn survey(path: &Path, survey: &mut Survey<'_>) -> Result<Vec<String>> {
+        // The library panics on some damaged pages.
+        catch_unwind(AssertUnwindSafe(|| Self::open(path, survey.options)?.check(survey)))
+            .unwrap_or_else(|_| Err(anyhow!("it is damaged")))
     }
 
-    pub(super) fn rows(&self) -> u64 {
-        self.reader.metadata().file_metadata().num_rows().try_into().unwrap_or(0)
+    pub(super) fn open(path: &Path, options: &ImportOptions) -> Result<Self> {
+        let reader = SerializedFileReader::new(File::open(path)?);
+        let writer = reader.as_ref().ok().and_then(|it| it.metadata().file_metadata().created_by());
+        checksum::verify(&File::open(path)?, writer)?;
+        let reader = reader.context("it is not Parquet, or is cut short")?;
+        let metadata = reader.metadata().file_metadata();
+        let attributes = AttributeMap::read(metadata)?;
+        let is_ignored = |name: &str| options.ignored.iter().any(|it| it == name);
+        let (mut copies, own): (Vec<_>, Vec<_>) = (Column::all(metadata)?.into_iter())
+            .partition(|it| it.name() != options.key && attributes.is_copy(it.name()));
+        copies.retain(|it| !is_ignored(it.name()) && !is_ignored(attributes.of(it.name())));
+        // A name that an export has made up may be longer than an attribute's.
+        let names = own.iter().map(Column::name);
+        let names = names.filter(|it| *it == options.key || attributes.of(it) == *it);
+        options.uses_of(&names.collect_vec())?;
+        let mut columns = Vec::new();
+        for own in own {
+            let (name, attribute) = (own.name(), attributes.of(own.name()));
+            let copies = copies.extract_if(.., |it| {
+                // An attribute with the name of the key's column has another of its own.
+                attributes.of(it.name()) == attribute && name != KEY_COLUMN
+            });
+            let copies = copies.collect_vec();
+            let usage = match options.use_of(name) {
+                ColumnUse::Key => ColumnUse::Key,
+                _ if is_ignored(name) || is_ignored(attribute) => continue,
+                _ => ColumnUse::Attribute(attribute.into()),
+            };
+            ensure!(!name.is_empty(), "a column has no name; leave it out with --ignore ''");
+            ensure!(
+                !own.has(Column::is_unsupported),
+                "column {name:?} has intervals, periods, variants or empty groups; cast it to text, \
+                 or leave it out with --ignore"
+            );
+            columns.push(UsedColumn { own, usage, copies });
+        }
+        if let Some(name) = copies.first().map(Column::name) {
+            bail!(
+                "column {name:?} has some values of {:?}, whose own column is gone; rename it, or \
+                 leave it out with --ignore",
+                attributes.of(name)
+            );
+        }
+        Ok(Self { reader, attributes, columns })
+    }
+
+    fn check(&self, survey: &mut Survey<'_>) -> Result<Vec<String>> {
+        self.attributes.doubts().for_each(|doubt| survey.note(doubt.clone()));
+        for UsedColumn { own, .. } in &self.columns {
+            if let Some(remark) = values::remark(own) {
+                survey.note(format!("column {:?} {remark}", own.name()));
+            }
+        }
+        let (options, has_copies) =
+            (survey.options, self.columns.iter().any(|it| !it.copies.is_empty()));
+        self.for_each_record(|_, record| {
+            survey.count_row();
+            if has_copies {
+                // The second pass reports a bad row.
+                _ = self.row(record, options, &mut |own, copy| {
+                    survey.note(format!(
+                        "columns {own:?} and {copy:?} differ in some rows, where {own:?} is imported"
+                    ));
+                });
+            }
+            Ok(())
+        })?;
+        let fields = self.reader.metadata().file_metadata().schema().get_fields();
+        let names = fields.iter().flat_map(|it| [it.name(), self.attributes.of(it.name())]);
+        Ok(names.map(String::from).collect())
     }
 
     pub(super) fn read(&self, options: &ImportOptions, visit: RowVisitor<'_>) -> Result<()> {
-        let root = self.reader.metadata().file_metadata().schema().name();
-        let fields = self.columns.iter().map(|(field, _)| field.clone()).collect();
-        let projection = Type::group_type_builder(root).with_fields(fields).build()?;
-        let records = self.reader.get_row_iter(Some(projection))?.with_batch_size(BATCH_ROWS);
-        for (number, record) in (1..).zip(records) {
-            let record =
-                record.with_context(|| format!("it cannot be read from row {number} on"))?;
-            visit(number, self.row(record.get_column_iter().map(|(_, field)| field), options))?;
+        self.for_each_record(|number, it| visit(number, self.row(it, options, &mut |_, _| {})))
+    }
+
+    /// A record has a field for each used column, followed by one for each of its copies.
+    fn for_each_record(&self, mut visit: impl FnMut(u64, &Record) -> Result<()>) -> Result<()> {
+        let metadata = self.reader.metadata().file_metadata();
+        let used = self.columns.iter().flat_map(|it| std::iter::once(&it.own).chain(&it.copies));
+        let used = plain_schema(used.map(|it| &it.parquet))?;
+        let all = plain_schema(metadata.schema().get_fields().iter())?;
+        let (builder, mut rows) = (TreeBuilder::new().with_batch_size(BATCH_ROWS), 0);
+        let damaged = |rows: u64| format!("it is damaged, in or after row {}", rows + 1);
+        for nth in 0..self.reader.num_row_groups() {
+            let group = PlainRowGroup::new(self.reader.get_row_group(nth)?, &all)?;
+            for record in builder.as_iter(used.clone(), &group).with_context(|| damaged(rows))? {
+                visit(rows + 1, &record.with_context(|| damaged(rows))?)?;
+                rows += 1;
+            }
         }
+        let stated = metadata.num_rows();
+        ensure!(stated.try_into() == Ok(rows), "it is damaged: it has {rows} rows of {stated}");
         Ok(())
     }
 
-    fn row<'a>(
+    /// `on_edit` is given the names of a column and a copy that no longer agree.
+    fn row(
         &self,
-        fields: impl Iterator<Item = &'a Field>,
+        record: &Record,
         options: &ImportOptions,
+        on_edit: &mut dyn FnMut(&str, &str),
     ) -> RowResult {
-        let (mut key, mut values) =
-            (None, Vec::<(&Name, Value)>::with_capacity(self.columns.len()));
-        for (field, (column, usage)) in fields.zip(&self.columns) {
-            let value =
-                values::value(field, column).map_err(|why| in_column(column.name(), why))?;
-            match (usage, value) {
-                (ColumnUse::Key, value) => key = value,
-                (ColumnUse::Attribute(name), Some(value)) => {
-                    // An export keeps the columns of one attribute together.
-                    values.pop_if(|(earlier, _)| *earlier == name);
-                    values.push((name, value));
+        let mut fields = record.get_column_iter();
+        let mut next = |column: &Column| {
+            let (_, field) = fields.next().expect("each column has a field");
+            values::value(field, column).map_err(|why| in_column(column.name(), why))
+        };
+        let (mut key, mut values) = (None, Vec::with_capacity(self.columns.len()));
+        for UsedColumn { own, usage, copies } in &self.columns {
+            let (shown, mut exact) = (next(own)?, None);
+            for copy in copies {
+                match (next(copy)?, &shown) {
+                    (Some(value), Some(shown)) if is_shown_as(&value, shown) => exact = Some(value),
+                    (Some(_), _) => on_edit(own.name(), copy.name()),
+                    (None, _) => {}
                 }
-                _ => {}
+            }
+            match (usage, exact.or(shown)) {
+                (ColumnUse::Attribute(name), value) => values.extend(value.map(|it| (name, it))),
+                (_, value) => key = value,
             }
         }
         let changes = values.iter().map(|(name, value)| (name, Some(value.as_ref()))).collect();
         Ok(Row { entity: options.entity(key.as_ref().map(Value::as_ref))?, changes })
     }
+}
+
+fn plain_schema<'a>(fields: impl Iterator<Item = &'a TypePtr>) -> Result<SchemaDescPtr> {
+    let root = Type::group_type_builder("rows").with_fields(fields.map(raw::plain).try_collect()?);
+    Ok(Arc::new(SchemaDescriptor::new(Arc::new(root.build()?))))
 }

@@ -1,0 +1,61 @@
+//! Text files as UTF-8. A sequence that is malformed in the file's encoding stays malformed, so that
+//! it makes a bad row of its own row and of no other.
+
+use std::fs::File;
+use std::io::{self, BufRead, BufReader, Cursor, Read};
+use std::path::Path;
+
+use encoding_rs::{Decoder, DecoderResult, Encoding, UTF_8};
+
+use super::source::RowResult;
+
+const CHUNK_BYTES: usize = 8 << 10;
+/// No UTF-8 has this byte.
+const MALFORMED: u8 = 0xff;
+
+pub(super) struct TextFile {
+    file: BufReader<File>,
+    /// `None` at the end of the file.
+    decoder: Option<Decoder>,
+    decoded: Cursor<Vec<u8>>,
+}
+
+impl TextFile {
+    /// A byte-order mark overrules `encoding`.
+    pub(super) fn open(path: &Path, encoding: Option<&'static Encoding>) -> io::Result<Self> {
+        let decoder = Some(encoding.unwrap_or(UTF_8).new_decoder());
+        Ok(Self { file: BufReader::new(File::open(path)?), decoder, decoded: Cursor::default() })
+    }
+}
+
+impl Read for TextFile {
+    fn read(&mut self, buffer: &mut [u8]) -> io::Result<usize> {
+        while self.decoded.fill_buf()?.is_empty()
+            && let Some(decoder) = &mut self.decoder
+        {
+            let (bytes, mut chunk) = (self.file.fill_buf()?, vec![0; CHUNK_BYTES]);
+            let (result, read, written) =
+                decoder.decode_to_utf8_without_replacement(bytes, &mut chunk, bytes.is_empty());
+            chunk.truncate(written);
+            match result {
+                DecoderResult::Malformed(..) => chunk.push(MALFORMED),
+                DecoderResult::InputEmpty if bytes.is_empty() => self.decoder = None,
+                _ => {}
+            }
+            self.file.consume(read);
+            self.decoded = Cursor::new(chunk);
+        }
+        self.decoded.read(buffer)
+    }
+}
+
+pub(super) fn utf8(bytes: &[u8]) -> RowResult<&str> {
+    let advice = "it is not UTF-8, or whatever else --encoding or a byte-order mark says; name the \
+                  file's encoding, as in --encoding windows-1252";
+    str::from_utf8(bytes).map_err(|_| advice.into())
+}
+
+/// Files that were joined end to end have byte-order marks inside.
+pub(super) fn without_mark(bytes: &[u8]) -> &[u8] {
+    bytes.strip_prefix("\u{feff}".as_bytes()).unwrap_or(bytes)
+}

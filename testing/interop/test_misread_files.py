@@ -1,0 +1,262 @@
+"""Files that are easily misread import to the right values, or are refused with nothing written."""
+
+import subprocess
+from collections.abc import Iterator
+from dataclasses import dataclass
+from datetime import timedelta
+from pathlib import Path
+from typing import Any
+
+import duckdb
+import pyarrow as pa
+import pyarrow.parquet as pq
+import pytest
+
+from harness import BINARY, PATIENCE, Cluster
+from test_transfer import own_folders, values  # noqa: F401
+
+Entities = dict[str, dict[str, Any]]
+
+
+@dataclass
+class Importer:
+    cluster: Cluster
+    prefix: str
+    runs: int = 0
+    status: int = 0
+    said: str = ""
+
+    def __call__(self, file: str | bytes | Path | pa.Table, *options: str) -> Entities:
+        """Imports a path, a CSV file's contents or a table under a new prefix. The key is `id`."""
+        if isinstance(file, pa.Table):
+            pq.write_table(file, file := Path("a.parquet"))
+        elif not isinstance(file, Path):
+            Path("a.csv").write_bytes(file.encode() if isinstance(file, str) else file)
+            file = Path("a.csv")
+        self.runs += 1
+        key = [] if any(it.startswith("--key") for it in options) else ["--key=id"]
+        words = [BINARY, "import", file, *options, *key, "--cluster", self.cluster.file]
+        command = [*map(str, words), f"--prefix={self.last}"]
+        done = subprocess.run(command, capture_output=True, text=True, timeout=PATIENCE)
+        self.status, self.said = done.returncode, done.stderr
+        return values(self.cluster, self.last)
+
+    @property
+    def last(self) -> str:
+        return f"{self.prefix}{self.runs}/"
+
+    def export(self) -> Path:
+        """Of the last import."""
+        done = self.cluster.run("export", f"--to=out-{self.runs}", f"--prefix={self.last}")
+        return Path(done["file"])
+
+    def again(self, export: Path | pa.Table, *options: str) -> Entities:
+        found = self(export, "--key=entity", *options)
+        return {key.removeprefix(self.prefix).split("/", 1)[1]: it for key, it in found.items()}
+
+
+@pytest.fixture(scope="module")
+def alone(tmp_path_factory: pytest.TempPathFactory) -> Iterator[Cluster]:
+    with Cluster.alone(tmp_path_factory.mktemp("alone")) as cluster:
+        yield cluster
+
+
+@pytest.fixture
+def load(alone: Cluster, own: str) -> Importer:
+    return Importer(alone, own)
+
+
+@pytest.mark.parametrize("delimiter", ["\t", ";", "|", ","])
+@pytest.mark.parametrize("kg", ["1.250", "1,250"])
+def test_no_other_column_says_what_a_doubtful_mark_means(
+    load: Importer, delimiter: str, kg: str
+) -> None:
+    for other in ["14.30", "3,4", "1.234,50", "x"]:
+        text = f'id~kg~other\na~"{kg}"~"{other}"\nb~900~\n'.replace("~", delimiter)
+        is_plain_csv = delimiter == "," and "," not in kg + other
+        assert load(text)["a"]["kg"] == (1.25 if is_plain_csv else kg)
+        assert 'column "kg"' in load.said and "--decimal" in load.said
+    for name, mark in [("point", "."), ("comma", ",")]:
+        assert load(text, f"--decimal={name}")["a"]["kg"] == (1.25 if mark in kg else 1250)
+
+
+def test_nor_does_another_file(load: Importer) -> None:
+    Path("b.csv").write_text("id,kg\nb,1.5\n")
+    assert load("id;kg\na;1.250\n", "b.csv")["a"] == {"kg": "1.250"}
+
+
+DITTOS = 'id\tport\tkg\na\t"\t1\nb\tOslo\t2\nc\t"\t3\n'
+REFUSED = {
+    "ditto": (DITTOS, "lines 2 to 4"),
+    "ditto-between-commas": (DITTOS.replace("\t", ","), "--quotes"),
+    "ditto-in-the-last-column": ('id|size\r\na|"big\r\nb|6"\r\n', "--quotes"),
+    "joined": ("id,from,to\na,OSL,BGO\nid,to,from\nb,BGO,OSL\n", "line 3 is another header"),
+    "joined-in-capitals": ("id,from,to\na,OSL,BGO\nTO,ID,kg\nBGO,b,1\n", "lines 1 and 3"),
+    "joined-with-other-names": ("id,from\na,OSL\nid,to\nb,BGO\n", "lines 1 and 3"),
+    "title": ("Sorted by:,id\n\nid,kg\na,10\n", "--header-line"),
+    "title-with-no-gap": ("Sorted by;id\nid;port\na;Oslo\n", "--header-line"),
+    "row-for-header": ("ID,lang\nc1,en\nc2,id\nc3,fr\n", 'but has "ID", "lang"'),
+    "row-for-another-header": ("code,lang\nc2,id\nc3,fr\n", 'but has "code"'),
+    "list-for-header": ("code;langs\nc2;en,id,fr\nc3;a,b,c\n", 'but has "code"'),
+}
+
+
+@pytest.mark.parametrize("case", REFUSED)
+def test_a_file_with_two_readings_is_refused(load: Importer, case: str) -> None:
+    text, cause = REFUSED[case]
+    assert (load(text), load.status) == ({}, 1)
+    assert cause in load.said
+
+
+def test_an_option_chooses_the_reading(load: Importer) -> None:
+    assert [row["port"] for row in load(DITTOS, "--quotes=text").values()] == ['"', "Oslo", '"']
+    assert list(load(DITTOS, "--quotes=enclose")) == ["a"]
+    assert load(REFUSED["title"][0], "--header-line=3") == {"a": {"kg": 10}}
+    assert load("id,name\nid,Indonesian\n", "--header-line=1") == {"id": {"name": "Indonesian"}}
+
+
+def test_files_that_only_resemble_those_need_no_option(load: Importer) -> None:
+    assert load("id,lang\nc1,id\nID,en\n") == {"c1": {"lang": "id"}, "ID": {"lang": "en"}}
+    assert load('id,at\na,"Kai 1\nOslo, Norway"\n') == {"a": {"at": "Kai 1\nOslo, Norway"}}
+    assert load("Depot:,Oslo\n\nid,kg\na,1\n") == {"a": {"kg": 1}}
+
+
+def test_a_null_marker_is_no_key(load: Importer) -> None:
+    Path("a.jsonl").write_text('{"id": "NA", "kg": 1}\n{"id": "b", "kg": 3}\n')
+    table = pa.table({"id": ["NA", "b"], "kg": [1, 3]})
+    for file in ["id,kg\nNA,1\nb,3\n", Path("a.jsonl"), table]:
+        assert (load(file, "--null=NA"), load.status) == ({"b": {"kg": 3}}, 1)
+
+
+def test_padding_is_no_part_of_a_key(load: Importer) -> None:
+    padded = 'kg, id , port\n2, a , Oslo \n3, "b", " x, y"\n'
+    assert load(padded) == {"a": {"kg": 2, "port": "Oslo"}, "b": {"kg": 3, "port": " x, y"}}
+    assert (load('kg,id\n1, a\n2,a\xa0\n3," b"\n'), load.status) == ({" b": {"kg": 3}}, 1)
+
+
+def test_an_exponent_with_no_sign_is_a_number_among_decimals(load: Importer) -> None:
+    found = load("id,hpa,code\na,1012.3,7\nb,1e3,12E3\n")
+    assert found["b"] == {"hpa": 1000.0, "code": "12E3"}
+
+
+@pytest.mark.parametrize(
+    ("encoding", "bad"), [("gb18030", b"\xff"), ("utf-16-le", b"\0\xd8"), ("utf-16-be", b"\xdc\0")]
+)
+def test_undecodable_bytes_make_a_bad_row(load: Importer, encoding: str, bad: bytes) -> None:
+    mark, options = ("", ["--encoding=gb18030"]) if encoding == "gb18030" else ("\ufeff", [])
+    for file, text in [
+        (Path("a.csv"), "id,s\na,x~\nb,\ufffd\n"),
+        (Path("a.jsonl"), '{"id": "a", "s": "x~"}\n{"id": "b", "s": "\ufffd"}'),
+    ]:
+        file.write_bytes(bad.join(part.encode(encoding) for part in (mark + text).split("~")))
+        assert (load(file, *options), load.status) == ({"b": {"s": "\ufffd"}}, 1)
+
+
+def test_every_row_of_a_transactional_attribute_is_in_the_history(load: Importer) -> None:
+    load("id,status,holder\na,booked,\na,loaded,\na,held,c/1\na,delivered,c/2\n")
+    pages = load.cluster.client().history(f"{load.last}a", latest=True)
+    history = [change.set["status"] for page in pages for change in page.items]
+    assert history == ["booked", "loaded", "held", "delivered"]
+    assert "keys repeat" in load.said
+
+
+def test_ignoring_a_column_that_no_file_has_is_an_error(load: Importer) -> None:
+    Path("a.jsonl").write_text('{"id": "a", "kg": 1}\n{"id": "a", "IBAN": "x"}\n')
+    table = pa.table({"id": ["a"], "kg": [1], "IBAN": ["x"]})
+    for file in ["id,kg,IBAN\na,1,x\n", Path("a.jsonl"), table]:
+        assert (load(file, "--ignore=iban"), load.status) == ({}, 1)
+        assert load(file, "--ignore=IBAN") == {"a": {"kg": 1}}
+
+
+def test_json_that_is_not_in_lines_is_refused(load: Importer) -> None:
+    rows = '\n{"id": "a", "n": 1},\n{"id": "b", "n": 2}\n'
+    for text in [f"[{rows}]", f'{{"rows": [{rows}]}}', '{"id": {"0": "a"}, "n": {"0": 1}}', ""]:
+        Path("a.json").write_text(text)
+        assert (load(Path("a.json")), load.status) == ({}, 1)
+
+
+def test_timestamps_sort_in_time_order_whatever_their_units(load: Importer) -> None:
+    texts: dict[str, int] = {}
+    for unit, step in [("ms", 10**6), ("us", 10**3), ("ns", 1), ("int96", 100_001)]:
+        is_int96, nanos = unit == "int96", [step * it for it in (0, 1, 250, 1000, 10**6)]
+        times = pa.array(nanos, pa.timestamp("ns", "UTC"))
+        times = times if is_int96 else times.cast(pa.timestamp(unit, "UTC"))
+        table = pa.table({"id": times, "nanos": nanos})
+        pq.write_table(table, "a.parquet", use_deprecated_int96_timestamps=is_int96)
+        found = load(Path("a.parquet"))
+        assert len(found) == len(nanos)
+        texts |= {text: row["nanos"] for text, row in found.items()}
+        assert [texts[text] for text in sorted(texts)] == sorted(set(texts.values()))
+
+
+def test_a_duration_is_the_same_in_every_unit(load: Importer) -> None:
+    hour, nanos = timedelta(hours=1), 3600 * 10**9
+    for unit in map(pa.duration, ["s", "ms", "us", "ns"]):
+        legs = pa.array([[(1, hour)]], pa.map_(pa.int64(), unit))
+        table = pa.table({"id": ["a"], "legs": legs, "all": pa.array([hour], unit)})
+        assert load(table) == {"a": {"all": nanos, "legs": f'{{"1":{nanos}}}'}}
+
+
+def test_a_period_is_refused_and_a_long_decimal_is_noted(load: Importer) -> None:
+    month = pa.field("month", pa.int64(), metadata={"ARROW:extension:name": "pandas.period"})
+    schema = pa.schema([pa.field("id", pa.string()), month])
+    assert (load(pa.table([["a"], [600]], schema=schema)), load.status) == ({}, 1)
+    duckdb.connect().execute("COPY (SELECT 'a' AS id, 12.5::DECIMAL AS kg) TO 'a.parquet'")
+    assert load(Path("a.parquet")) == {"a": {"kg": "12.500"}}
+    assert 'column "kg" is kept as text' in load.said
+
+
+def test_a_bad_parquet_cell_keeps_out_only_its_own_row(load: Importer) -> None:
+    for cells in [
+        pa.array([b"x", b"Malm\xf6", b"y"]).view(pa.string()),
+        pa.array([[], [("k", 1), ("k", 2)], []], pa.map_(pa.string(), pa.int8())),
+        pa.array([1.0, float("nan"), 2.0]),
+    ]:
+        assert list(load(pa.table({"id": ["a", "b", "c"], "v": cells}))) == ["a", "c"]
+        assert 'a.parquet:2: column "v"' in load.said
+
+
+@pytest.mark.parametrize("kind", ["parquet", "csv"])
+def test_a_partitioned_table_keeps_its_partition_columns(load: Importer, kind: str) -> None:
+    rows = "FROM (VALUES ('a', 1, 'Mo i/Rana', 2027), ('b', 2, NULL, 2026)) t(id, kg, port, year)"
+    duckdb.connect().execute(f"COPY ({rows}) TO 't' (FORMAT {kind}, PARTITION_BY (port, year))")
+    first, second = Path("t").glob("*/*/*")
+    assert load(first, str(second)) == {
+        "a": {"kg": 1, "port": "Mo i/Rana", "year": 2027},
+        "b": {"kg": 2, "year": 2026},
+    }
+    found = load(first, str(second), "--ignore=port", "--text=year")
+    assert found["a"] == {"kg": 1, "year": "2027"}
+
+
+def mixed_export(load: Importer, name: str = "kg") -> Path:
+    rows = '{"id": "a", "kg": 5, "s": true}\n{"id": "b", "kg": 1.5, "s": "x"}\n'
+    Path("a.jsonl").write_text(rows.replace("kg", name))
+    load(Path("a.jsonl"))
+    return load.export()
+
+
+def test_an_edited_export_imports_to_the_edited_values(load: Importer) -> None:
+    export = mixed_export(load)
+    table = pq.read_table(export).sort_by("entity")
+    for name, cells in [("kg", [5000.0, 1500.0]), ("s", [None, "y"])]:
+        table = table.set_column(table.schema.get_field_index(name), name, [cells])
+    assert load.again(table) == {"a": {"kg": 5000}, "b": {"kg": 1500, "s": "y"}}
+    query = f"SELECT * REPLACE (kg * 2 AS kg) FROM '{export}'"
+    duckdb.connect().execute(f"COPY ({query}) TO 'b.parquet'")
+    assert load.again(Path("b.parquet")) == {"a": {"kg": 10, "s": True}, "b": {"kg": 3, "s": "x"}}
+
+
+@pytest.mark.parametrize("name", ["kg", "entity", "n" * 128], ids=len)
+def test_a_mixed_attribute_is_imported_or_ignored_whole(load: Importer, name: str) -> None:
+    export = mixed_export(load, name)
+    assert load.again(export, f"--ignore={name}") == {"a": {"s": True}, "b": {"s": "x"}}
+    assert repr([row[name] for row in load.again(export).values()]) == "[5, 1.5]"
+
+
+def test_a_damaged_export_is_refused(load: Importer) -> None:
+    export = mixed_export(load)
+    whole = export.read_bytes()
+    for at in [*range(0, len(whole), 23), whole.rindex(b"meridian"), 4]:
+        export.write_bytes(whole[:at] + bytes([whole[at] ^ 4]) + whole[at + 1 :])
+        assert (load.again(export), load.status) == ({}, 1), at
