@@ -44,7 +44,7 @@ That costs nothing if C has restarted, since it could not before either. So C is
 | Its machine refuses a connection, one ends while its link was still working, or its role has been stopped for a move. | until it is out of reach |
 | None: it may be frozen or cut off. | a minute, as for a repair |
 
-A member that returns from more than a minute's cut just as another is lost now needs `vouch`, which waives the suspension at the replicas that it reaches.
+A member that returns from more than a minute's cut just as another is lost now needs `vouch`, which waives the suspension at the replicas that it reaches. It has since been made to [ask first](bugs/true-vouch-then-old-disk.md).
 
 Two stories that used to wait can now lose a record. In each, A runs on unheard while the group goes on without it, and B is then put back to before that, and hears A first.
 

@@ -92,6 +92,13 @@ class Cluster:
         groups = (role[it] for role in roles for it in role.keys() & GROUPS)
         return roles and all(roles) and all(it["replica_state"] == "registered" for it in groups)
 
+    def refuses_connections(self, node: str) -> bool:
+        try:
+            self.connect(node).close()
+        except OSError as error:
+            return isinstance(error, ConnectionRefusedError)
+        return False
+
     def is_ready(self, node: str) -> bool:
         try:
             with contextlib.closing(self.connect(node)) as connection:

@@ -196,7 +196,8 @@ class Operator(Auditor):
 
     def vouch(self, region):
         self.note(f"vouch {region}")
-        self.demo.ask("vouch", region)
+        down = filter(self.demo.refuses_connections, self.demo.machines(region))
+        self.demo.ask("vouch", region, *(f"--stopped={it}" for it in down if it in self.restarted))
 
     def vouch_if_asked(self, regions: set[str], advice: str) -> dict:
         """Follows the runbook once `status` has asked for a while. Returns that status."""

@@ -201,10 +201,10 @@ class Comparison:
             self.late.append(call | {"answer": (answer := self.site.settle(call))})
             assert "error" not in answer and answer.get("outcome") in (None, "committed"), answer
 
-    def run(self, *first_flags: str) -> None:
+    def run(self) -> None:
         for call in self.late:
             call["was_answered"] = "answer" in call
-        self.site.start(*first_flags)
+        self.site.start()
         self.check_everything()
         # The one is the disk's identity. The others make 953ad49e refuse the folder. A later
         # release can go back to it, until the upgrade is finished.
@@ -266,7 +266,7 @@ def test_a_secured_cluster_that_was_stopped_opens_whole_from_copies(folder: Path
 
 def test_a_cluster_that_was_killed_under_load_opens_whole(folder: Path) -> None:
     with Site(BINARY, unpack("killed", folder)) as site:
-        Comparison(site).run("--moved")
+        Comparison(site).run()
 
 
 @pytest.mark.parametrize("name", ["bare", "killed"])
@@ -286,7 +286,7 @@ def test_the_archive_rebuilds_every_key_value_store_and_index(folder: Path, name
 def test_a_cut_off_regions_backlog_is_merged(folder: Path) -> None:
     with Site(BINARY, unpack("cut-off", folder)) as site:
         comparison = Comparison(site)
-        comparison.run("--moved")
+        comparison.run()
     backlog = [it["writes"][0] for it in comparison.entries if id_of(it)[0] == "late-2"]
     backlog.sort(key=lambda write: write["entity"])
     in_order = sorted(range(120), key=lambda number: f"late/{number % 20}")

@@ -270,8 +270,8 @@ impl Cause {
                 "Waiting for a missing replica or for your word, after a restart of {who}",
                 "A disk that has restarted may be an old copy, so it counts only beside both other \
                  replicas of its group. Start the missing one from its newest disk. Or stop any \
-                 node of {region} that may have been put back to an earlier state, and run \
-                 `meridian vouch {region}`.",
+                 node of {region} that may have been put back to an earlier state, and any machine \
+                 that has been replaced or cloned, and run `meridian vouch {region}`.",
                 "a-group-is-short-of-a-quorum",
             ),
             Self::Superseded => remedy(
@@ -284,7 +284,8 @@ impl Cause {
             Self::Restored => remedy(
                 "Copied or restored disks on {who}",
                 "They are checked against their peers, or if all are copies, against every hub and \
-                 stripe replica of the other regions. Start those, with empty folders if need be.",
+                 stripe replica of the other regions. Start those, with empty folders if need be. \
+                 If the folders were only moved, the runbook says how to go on without them.",
                 "a-disk-is-damaged-lost-or-restored-from-a-backup",
             ),
             Self::Uncompared => remedy(

@@ -49,10 +49,6 @@ pub(crate) struct StartArgs {
     /// `restored` in the folder says the same, once
     #[arg(long, requires = "node")]
     restored: bool,
-    /// Its folder is a complete copy, made while it was stopped, and so needs no checking. It is
-    /// ignored if the last start had it too
-    #[arg(long, requires = "node", conflicts_with = "restored")]
-    moved: bool,
     /// Keep this node's archives on the S3 server that the AWS_* variables describe
     #[arg(long, env = "MERIDIAN_ARCHIVE", value_name = "s3://BUCKET/PREFIX")]
     archive: Option<String>,
@@ -113,11 +109,7 @@ pub(crate) fn run(context: &GlobalArgs, args: StartArgs) -> Result<Exit> {
                 .unwrap_or_else(|error| tracing::warn!("{error}"));
             let secrets = cluster.is_secure().then(|| context.secrets_for(file));
             let protection = secrets.clone().map_or(plain, Protection::Secrets);
-            let provenance = match (args.restored, args.moved) {
-                (true, _) => Provenance::Restored,
-                (_, true) => Provenance::Moved,
-                _ => Provenance::Unknown,
-            };
+            let provenance = if args.restored { Provenance::Restored } else { Provenance::Unknown };
             cluster.nodes().iter().filter(|node| node.name == name).for_each(prefault);
             let node = Node::bind(
                 Arc::clone(&cluster),

@@ -183,8 +183,6 @@ impl RecoveredDisk {
 pub struct DiskIdentity {
     /// A copy has a different id, if the host can detect that or has been told.
     pub id: u64,
-    /// The operator has confirmed that the copy has everything that the original had.
-    pub is_complete: bool,
 }
 
 #[derive(Clone, Debug, Default)]

@@ -4,7 +4,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use meridian_model::cluster::Amendment;
-use meridian_model::{Cluster, Date, Epoch, FoldNumber, Instant, Lane, LogId, Origin, Peer};
+use meridian_model::{Cluster, Date, Epoch, FoldNumber, Index, Instant, Lane, LogId, Origin, Peer};
 use serde::{Deserialize, Serialize};
 
 use crate::Message;
@@ -103,6 +103,10 @@ pub enum AdminCommand {
     Probe,
     /// No disk of this region has been put back to an earlier state. Only this boot believes it.
     Vouch(BootId),
+    /// No process that has counted as the replica in the lane `missing` still runs, so a suspended
+    /// member may take its place. Only this boot believes it, and only of suspensions `through` here.
+    /// It adds no weight to a vote or an ack of this `term`, or of an earlier one.
+    Waive { boot: BootId, missing: Lane, through: Index, term: u64 },
     /// The replica in this lane of its group is being moved, or its machine has refused a connection.
     /// This is only a hint, and is repeated for as long as it holds.
     HasStopped(Lane),

@@ -45,7 +45,7 @@ pub use router::{Router, StandbyRouter, spares};
 pub use silence::SilenceDetector;
 pub use standing_queues::StandingQueues;
 pub use tape::{CommittedTape, Tape};
-pub use vouching::{addressees_of_word, awaiting_word};
+pub use vouching::{Waiver, addressees_of_word, awaiting_word, waivers};
 
 /// A follower that lacks more of a regional log than this is seconds behind: it has a backlog.
 const BACKLOG_RECORDS: u64 = 500;

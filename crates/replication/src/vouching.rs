@@ -3,11 +3,13 @@
 
 use std::collections::BTreeSet;
 
-use meridian_model::{Cluster, Peer, Region};
-use meridian_protocol::RegionHealth;
-use meridian_protocol::ReplicaState::{Empty, Registered, Restored, Unregistered, Vouched};
+use meridian_model::{Cluster, Lane, Peer, Region};
+use meridian_protocol::ReplicaState::{
+    Empty, Registered, Restored, Superseded, Unregistered, Vouched,
+};
 use meridian_protocol::rebuild::StatusSnapshot;
 use meridian_protocol::status::{GroupStatus, Status};
+use meridian_protocol::{AdminCommand, RegionHealth};
 
 use crate::VoterSet;
 
@@ -41,6 +43,40 @@ pub fn addressees_of_word(
     };
     let replicas = statuses.keys().filter(|it| it.region() == region && it.lane().is_some());
     replicas.copied().filter(is_in_majority).collect()
+}
+
+/// Lets a group's suspended member take the place of one that is silent, empty or superseded.
+#[derive(Debug)]
+pub struct Waiver {
+    /// **The waiver is safe only if no process that has counted as this replica still runs.** That one
+    /// would miss what the others commit, and could then sponsor an old disk that has missed it too.
+    pub missing: Peer,
+    /// To be sent in turn, so that a sponsorship ends before the suspended member counts again.
+    pub commands: Vec<(Peer, AdminCommand)>,
+}
+
+/// Those that the groups of these replicas need, besides a word for their disks.
+pub fn waivers(cluster: &Cluster, statuses: &StatusSnapshot<'_>, replicas: &[Peer]) -> Vec<Waiver> {
+    let waiver_for = |first: Peer| {
+        let members = || cluster.lanes().map(|lane| first.in_lane(lane));
+        let status = |peer| statuses.get(&peer)?.groups().next();
+        let (voters, others): (Vec<_>, Vec<_>) = members().partition(|peer| {
+            status(*peer).is_some_and(|it| !matches!(it.replica_state, Empty | Superseded))
+        });
+        let is_suspended =
+            |peer| voters.iter().filter_map(|it| status(*it)).any(|it| it.suspended == Some(peer));
+        let [missing] = others[..] else { return None };
+        let mut answers = Vec::from_iter(members().filter_map(|peer| Some((peer, status(peer)?))));
+        answers.sort_by_key(|(peer, _)| is_suspended(*peer));
+        let through = answers.iter().map(|(_, it)| it.last).max()?;
+        let term = answers.iter().map(|(_, it)| it.term).max()?;
+        let lane = missing.lane()?;
+        let waive = |boot| AdminCommand::Waive { boot, missing: lane, through, term };
+        let commands = answers.iter().map(|(peer, it)| (*peer, waive(it.boot))).collect();
+        voters.iter().any(|it| is_suspended(*it)).then_some(Waiver { missing, commands })
+    };
+    let groups = BTreeSet::from_iter(replicas.iter().map(|it| it.in_lane(Lane(0))));
+    groups.into_iter().filter_map(waiver_for).collect()
 }
 
 fn needed<'a>(

@@ -189,7 +189,6 @@ impl Supervisor {
                 space: Arc::clone(&folder.space),
                 log_pool: Arc::clone(&self.log_pool),
                 clock: self.clock,
-                was_resumed: false.into(),
                 inbox: Arc::clone(inbox),
                 transport: Arc::clone(transport),
                 background: self.background.clone(),

@@ -12,7 +12,7 @@ use meridian_protocol::AdminCommand;
 use meridian_protocol::ReplicaState::{Empty, Superseded};
 use meridian_protocol::rebuild::{StatusSnapshot, looks_destroyed};
 use meridian_protocol::status::Status;
-use meridian_replication::awaiting_word;
+use meridian_replication::{awaiting_word, waivers};
 
 use crate::scenario::command;
 use crate::tasks::Sim;
@@ -47,7 +47,16 @@ pub(crate) fn give_word(sim: &Sim, replicas: &[Peer]) {
     });
     let told = Vec::from_iter(replicas.iter().copied().chain(others.map(|(peer, _)| peer)));
     drop(world);
-    command(sim, told.into_iter(), AdminCommand::Vouch);
+    vouch_for(sim, &told);
+}
+
+/// What `meridian vouch` sends, for an operator who names as stopped every replica that is.
+pub(crate) fn vouch_for(sim: &Sim, replicas: &[Peer]) {
+    let waivers = waivers(&sim.plan.cluster, &statuses(sim, &sim.world()), replicas);
+    command(sim, replicas.iter().copied(), AdminCommand::Vouch);
+    for (peer, waiver) in waivers.into_iter().flat_map(|it| it.commands) {
+        sim.world().send_admin(peer, waiver);
+    }
 }
 
 /// The replicas that wait for a word which would be true, and which the promises let them need.

@@ -88,7 +88,7 @@ pub(crate) async fn bootstrap(sim: &Sim) {
 pub(crate) fn vouch(sim: &Sim, region: Region) {
     let cluster = &sim.plan.cluster;
     let addressees = addressees_of_word(cluster, &operator::statuses(sim, &sim.world()), region);
-    command(sim, addressees.into_iter(), AdminCommand::Vouch);
+    operator::vouch_for(sim, &addressees);
 }
 
 /// Sends each replica a command that names its boot.

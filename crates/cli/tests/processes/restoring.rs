@@ -3,8 +3,9 @@
 use std::process::{Command, Stdio};
 
 use meridian_admin::{ClusterStatus, wait_for};
+use meridian_model::Region;
 use meridian_protocol::ReplicaState;
-use meridian_protocol::ReplicaState::{Restored, Unregistered, Vouched};
+use meridian_protocol::ReplicaState::{Restored, Unregistered};
 use rustix::process::Signal;
 use serde_json::json;
 
@@ -15,12 +16,13 @@ fn start(demo: &DemoProcess, node: &str, flag: &str) -> RunningCommand {
     RunningCommand(meridian(&demo.path(""), &arguments).stderr(Stdio::null()).spawn().unwrap())
 }
 
-/// Starts one node of a stopped demo. Returns the state of each of its replicas.
+/// Starts one node of a stopped region. Returns the state of each of its replicas.
 async fn replica_states_alone(demo: &DemoProcess, node: &str, flag: &str) -> Vec<ReplicaState> {
     let _running = start(demo, node, flag);
-    let roles = demo.cluster.hosted_by(demo.cluster.node_named(node).unwrap()).count();
+    let node = demo.cluster.node_named(node).unwrap();
+    let roles = demo.cluster.hosted_by(node).count();
     let states = async || {
-        let polled = ClusterStatus::take(&demo.cluster).await;
+        let polled = ClusterStatus::take_of(&demo.cluster, |it| it == node).await;
         let groups = polled.roles().flat_map(|(_, status)| status.groups());
         let mut states: Vec<ReplicaState> = groups.map(|group| group.replica_state).collect();
         states.dedup();
@@ -47,11 +49,6 @@ async fn copies_are_noticed_and_a_copy_of_the_whole_cluster_still_starts() {
     let mut copy = Command::new("sh");
     assert!(copy.args(["-c", script]).current_dir(demo.root.path()).status().unwrap().success());
     assert_eq!(replica_states_alone(&demo, "east-1", "").await, [Restored]);
-    assert_eq!(replica_states_alone(&demo, "east-1", "--moved").await, [Vouched]);
-    let left_in = replica_states_alone(&demo, "east-1", "--moved").await;
-    assert!(!left_in.contains(&Vouched), "a flag that was left in is no word");
-    replica_states_alone(&demo, "east-1", "").await;
-    assert_eq!(replica_states_alone(&demo, "east-1", "--moved").await, [Vouched]);
 
     demo.resume();
     wait_for(&demo.cluster, TIMEOUT, ClusterStatus::is_healthy).await.unwrap();
@@ -80,6 +77,39 @@ async fn a_region_that_restarts_while_another_is_away_waits_and_status_names_the
     east.commit_something().await;
 }
 
+/// A flag can be left in a service file, and would then speak for a backup too.
+#[test]
+fn no_flag_of_start_vouches_for_a_folder() {
+    let empty = tempfile::tempdir().unwrap();
+    let arguments = "start --cluster cluster.toml --node east-1 --dir east-1 --moved";
+    let said = meridian(empty.path(), arguments).output().unwrap().stderr;
+    assert!(String::from_utf8_lossy(&said).contains("unexpected argument '--moved'"));
+}
+
+#[tokio::test]
+async fn a_word_for_a_moved_region_does_not_hold_for_its_backup() {
+    let demo = DemoProcess::start();
+    demo.fault("cut central");
+    let nodes = demo.fault("kill west");
+    let backup = |node: &str| demo.path(&format!("{node}.backup"));
+    nodes.iter().for_each(|it| std::fs::rename(demo.path(it), backup(it)).unwrap());
+    let copy = |node: &String| {
+        let copied = Command::new("cp").arg("-a").args([backup(node), demo.path(node)]).status();
+        assert!(copied.unwrap().success());
+    };
+    nodes.iter().for_each(copy);
+    let running = Vec::from_iter(nodes.iter().map(|it| start(&demo, it, "")));
+    wait_for(&demo.cluster, TIMEOUT, ClusterStatus::is_complete).await.unwrap();
+    demo.command("vouch west");
+    demo.gateway("west-1").commit_something().await;
+
+    drop(running);
+    std::fs::remove_dir_all(demo.path(&nodes[0])).unwrap();
+    copy(&nodes[0]);
+    let states = replica_states_alone(&demo, &nodes[0], "").await;
+    assert_eq!(states[0], Restored);
+}
+
 #[tokio::test]
 async fn a_region_with_one_machine_down_and_one_restarted_waits_and_status_names_the_command() {
     let demo = DemoProcess::start();
@@ -100,4 +130,45 @@ async fn a_region_with_one_machine_down_and_one_restarted_waits_and_status_names
     demo.command("vouch east");
     east.commit_something().await;
     east.ok("write", write).await;
+}
+
+#[tokio::test]
+async fn a_suspended_replica_takes_the_place_only_of_one_that_is_said_to_be_stopped() {
+    let demo = DemoProcess::start();
+    demo.fault("kill east-3");
+    let is_suspended = async || {
+        let polled = ClusterStatus::take(&demo.cluster).await;
+        let in_east = polled.roles().filter(|(peer, _)| peer.region() == Region(0));
+        let sponsors = in_east.filter_map(|(_, status)| status.groups().next()?.sponsored);
+        // A hub and two stripe replicas on each survivor.
+        (sponsors.count() == 6).then_some(())
+    };
+    eventually("the survivors sponsor each other", is_suspended).await;
+    demo.fault("pause east-1");
+    let _running = start(&demo, "east-3", "");
+    let is_asked_for = async || {
+        let problems = demo.problems().await;
+        let waiting = problems.iter().filter(|it| it.contains("on east-3 has restarted, and its"));
+        (waiting.count() == 3).then_some(())
+    };
+    eventually("status asks for a word", is_asked_for).await;
+    let is_refused = async |arguments, reason: &str| {
+        let said = meridian(demo.root.path(), arguments).output().unwrap();
+        (!said.status.success() && String::from_utf8_lossy(&said.stderr).contains(reason))
+            .then_some(())
+    };
+    eventually("it asks", async || is_refused("vouch east", "--stopped east-1").await).await;
+    let wrong = "vouch east --stopped east-1 --stopped east-2";
+    eventually("it objects", async || is_refused(wrong, "east-2 is running").await).await;
+
+    demo.fault("kill east-1");
+    let has_leaders = async || {
+        meridian(demo.root.path(), "vouch east --stopped east-1").output().unwrap();
+        let polled = ClusterStatus::take(&demo.cluster).await;
+        let hosted = demo.cluster.hosted_by(demo.cluster.node_named("east-3").unwrap());
+        let mut replicas = hosted.filter(|it| it.lane().is_some());
+        replicas.all(|it| polled.leader_beside(it).is_some()).then_some(())
+    };
+    eventually("the word is taken", has_leaders).await;
+    demo.gateway("east-2").commit_something().await;
 }

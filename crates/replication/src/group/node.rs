@@ -187,6 +187,13 @@ impl RaftNode {
         self.0.raft.become_follower(self.term(), INVALID_ID);
     }
 
+    /// Moves to the next term, unless it is past this one already.
+    pub(super) fn leave_term(&mut self, term: u64) {
+        if self.term() <= term {
+            self.0.raft.become_follower(term + 1, INVALID_ID);
+        }
+    }
+
     /// Asks `to` to campaign once it has the record at `index`. `transfer_leader` would first wait
     /// a round trip to hear that, with proposals blocked, and only a leader may call it.
     pub(super) fn send_timeout_now(&mut self, to: usize, index: u64) {

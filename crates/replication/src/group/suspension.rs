@@ -9,9 +9,10 @@
 //!    no later registration of the third, has missed no commit and no election.
 //! 3. It therefore **sponsors** the other survivor, which counts beside it as if vouched for.
 //!
-//! An operator's word waives a suspension, and two replicas can then commit without the sponsor. So a
-//! replica sponsors only by a suspension that is newer than any word which it has been given, or may
-//! have missed while it was down. The leader renews the suspension of a member that is still away.
+//! An operator may *waive* a suspension, so that the third takes the place of a survivor that is lost.
+//! That one must have stopped, or it would go on sponsoring: see [`crate::waivers`]. A replica sponsors
+//! only by a suspension that is newer than any waiver which it has been given, or may have missed
+//! while it was down. The leader renews the suspension of a member that is still away.
 //!
 //! A registration of the third ends the sponsorship as soon as it is logged. If a survivor restarts just
 //! then, it takes all three to commit, so the third must count for something by then:
@@ -39,16 +40,6 @@ const SILENCE: Duration = Duration::from_secs(60);
 /// A sign that a member's process has ended was false if it is in reach for this many heartbeats
 /// more. That is twice as long as a link takes to be found broken.
 const SIGN_HEARTBEATS: u8 = 10;
-/// By when a word that the leader was given has reached the other survivor too.
-const WORD_SPREADS: Duration = Duration::from_secs(1);
-
-/// The last operator's word that this boot was given.
-#[derive(Debug, Default)]
-pub(super) struct LastWord {
-    /// Where the log ended then.
-    after: Index,
-    renew_at: Instant,
-}
 
 impl MemberState {
     fn is_presumed_dead(&self) -> bool {
@@ -91,7 +82,7 @@ impl RaftGroup {
             && self.is_suspended(third)
             && self.replica_state() == Registered
             && suspension.index > self.members[third].reinstated_through
-            && suspension.index > self.incarnation.max(self.last_word.after);
+            && suspension.index > self.incarnation.max(self.waived_through);
         let other = (0..self.members.len()).find(|at| ![self.me, third].contains(at))?;
         // The original of a copied disk may run on, and take itself for a sponsor.
         (may_sponsor && !self.members[other].has_new_disk).then_some(other)
@@ -147,13 +138,15 @@ impl RaftGroup {
         })
     }
 
-    /// At an operator's word, a suspended member that is in reach counts again.
-    pub(super) fn waive_suspension(&mut self) {
-        let renew_at = self.timer.due + WORD_SPREADS;
-        self.last_word = LastWord { after: Index(self.node.last_index()), renew_at };
-        if let Some(suspension) = self.suspension()
-            && self.members[suspension.member()].round_trip.is_some()
+    /// A suspended member counts again, in place of the `missing` one. But not beside the acks of a
+    /// past term, which may be of a record that the survivors have since replaced.
+    pub(super) fn waive_suspension(&mut self, missing: Peer, through: Index, term: u64) {
+        self.waived_through = self.waived_through.max(through);
+        if let Some(suspension) = self.suspension().filter(|it| it.index <= through)
+            && ![self.config.me, self.members[suspension.member()].peer].contains(&missing)
+            && term < self.epoch().first_term() + u64::from(u32::MAX)
         {
+            self.node.leave_term(term);
             self.members[suspension.member()].reinstated_through = suspension.index;
         }
     }
@@ -182,14 +175,13 @@ impl RaftGroup {
         }
     }
 
-    /// Repeats a suspension that is older than a word, or than a survivor's registration.
-    pub(super) fn renew_suspension(&mut self, now: Instant) {
+    /// Repeats a suspension that is older than a waiver, or than a survivor's registration.
+    pub(super) fn renew_suspension(&mut self) {
         let Some(suspension) = self.suspension().filter(|_| self.is_leader()) else { return };
         let is_registered_since =
             |at| self.registrations().latest(at).is_some_and(|it| it.index > suspension.index);
-        let has_had_word =
-            suspension.index <= self.last_word.after && now >= self.last_word.renew_at;
-        if (has_had_word || (0..self.members.len()).any(is_registered_since))
+        if (suspension.index <= self.waived_through
+            || (0..self.members.len()).any(is_registered_since))
             && !is_registered_since(suspension.member())
             && !self.is_transferring()
         {

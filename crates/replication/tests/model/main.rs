@@ -154,6 +154,18 @@ fn three_with_a_suspended_member_a_restart_and_a_bad_disk() {
 }
 
 #[test]
+fn three_with_a_suspension_that_an_operator_waives() {
+    use ModelStep::*;
+    const TAKE: ModelStep = Take { campaign: 0, index: 1 };
+    let opening = &[(0, ProposeSuspension { member: 2 }), (0, TAKE), (1, TAKE)];
+    let bounds = Bounds { elections: 1, terms: 2, restarts: 1, suspension: true, ..THREE };
+    check(
+        Bounds { vouching: true, opening, ..bounds },
+        &[(StoppedSponsor, Lost), (FreshWaiver, Lost)],
+    );
+}
+
+#[test]
 fn three_with_a_suspension_that_a_second_leader_may_never_see() {
     check(Bounds { suspension: true, ..THREE }, &[(CommittedSuspension, Lost)]);
 }

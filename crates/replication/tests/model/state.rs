@@ -108,6 +108,8 @@ pub(crate) struct ModelReplica {
     /// The records that suspend it, and that register it after that, as sets of serial numbers.
     pub suspensions: u8,
     pub returns: u8,
+    /// The suspensions of others by which it sponsors nobody, likewise.
+    pub disowned: u8,
     /// The set of campaigns in which a sponsor of it has voted.
     pub sponsored_votes: u8,
     /// For each term, the set of indexes that a sponsor of it has acked.
@@ -161,6 +163,8 @@ pub(crate) struct ModelState {
     pub disasters: u8,
     /// The records that name the ghost's successor, as a set of their serial numbers.
     pub registrations: u8,
+    /// The suspension that has been waived, likewise, and the last term in which it still binds.
+    pub waived: (u8, u8),
 }
 
 impl ModelState {
@@ -180,8 +184,8 @@ impl ModelState {
         regions.iter_mut().for_each(|region| region.sort_unstable());
         regions.sort_unstable();
         let counts = [self.elections, self.records, self.restarts, self.bad_disks, self.disasters];
-        let Self { campaigns, commit_index, registrations, .. } = *self;
-        (regions, campaigns, commit_index, counts, ghost, registrations)
+        let Self { campaigns, commit_index, registrations, waived, .. } = *self;
+        (regions, campaigns, commit_index, counts, ghost, registrations, waived)
     }
 
     /// Those that can take a step.

@@ -3,7 +3,7 @@
 use meridian_protocol::ReplicaState::{self, Registered, Unregistered, Vouched};
 
 use crate::state::{GHOST, ModelLog, ModelReplica, ModelState};
-use crate::vocabulary::ModelStep::{self, ProposeReturn, ProposeSuspension, StandIn};
+use crate::vocabulary::ModelStep::{self, ProposeReturn, ProposeSuspension, StandIn, Waive};
 use crate::vocabulary::Safeguard::*;
 use crate::world::Rules;
 
@@ -11,6 +11,8 @@ const MEMBERS: std::ops::Range<usize> = 0..3;
 
 struct Suspension {
     member: usize,
+    /// As a set of serial numbers.
+    record: u8,
     is_committed: bool,
     has_pending_return: bool,
 }
@@ -30,7 +32,8 @@ impl Rules {
         let back = (index..=log.len()).find(|at| is_in(state.replicas[member].returns, *at));
         let is_over = back.is_some_and(|at| is_committed(at) || self.lacks(CommittedReturn));
         let (is_committed, has_pending_return) = (is_committed(index), back.is_some());
-        (!is_over).then_some(Suspension { member, is_committed, has_pending_return })
+        let record = 1 << log.serial(index);
+        (!is_over).then_some(Suspension { member, record, is_committed, has_pending_return })
     }
 
     /// What a leader with this log may propose.
@@ -67,6 +70,28 @@ impl Rules {
         (me.boot.is_some() && (me.has_not_joined || me.is_ghost)).then_some(StandIn { index })
     }
 
+    /// A replica that has restarted, and is not registered yet, may as well be down.
+    pub(crate) fn waiver(&self, state: &ModelState, who: usize) -> Option<ModelStep> {
+        let me = &state.replicas[who];
+        let suspension = self.bounds.vouching.then(|| self.suspension(state, me.log))??;
+        let missing = { MEMBERS }.find(|at| ![who, suspension.member].contains(at))?;
+        let has_stopped = state.replicas[missing].boot.is_some() || self.lacks(StoppedSponsor);
+        let is_true = has_stopped && !me.is_bad && !state.replicas[suspension.member].is_bad;
+        (who != suspension.member && is_true && state.waived.0 == 0).then_some(Waive { missing })
+    }
+
+    /// One that has stopped will sponsor only by a suspension that is newer than its registration.
+    pub(crate) fn waive(&self, state: &mut ModelState, who: usize, missing: usize) {
+        let record = self.suspension(state, state.replicas[who].log).unwrap().record;
+        let terms = MEMBERS.filter(|at| *at != missing).map(|at| state.replicas[at].term);
+        state.waived = (record, if self.lacks(FreshWaiver) { 0 } else { terms.max().unwrap() });
+        for at in MEMBERS {
+            if at != missing || state.replicas[at].boot.is_some() {
+                state.replicas[at].disowned |= record;
+            }
+        }
+    }
+
     pub(crate) fn may_clone(&self, state: &ModelState) -> bool {
         state.replicas.iter().all(|it| it.suspensions == 0) || self.lacks(NoCloneBesideSuspension)
     }
@@ -82,6 +107,7 @@ impl Rules {
         let is_me =
             |at: usize| if who == GHOST { state.replicas[at].is_successor } else { at == who };
         let may_sponsor = !is_me(suspension.member)
+            && me.disowned & suspension.record == 0
             && self.weight_in(state, me, me.log) == Registered
             && (suspension.is_committed || self.lacks(CommittedSuspension))
             && (!suspension.has_pending_return || self.lacks(ReturnEndsSponsorship));
@@ -92,11 +118,14 @@ impl Rules {
     pub(crate) fn counted_as(
         &self,
         state: &ModelState,
-        log: ModelLog,
+        (term, log): (u8, ModelLog),
         (member, weight): (usize, ReplicaState),
         is_sponsored: bool,
     ) -> ReplicaState {
-        let is_suspended = || self.suspension(state, log).is_some_and(|it| it.member == member);
+        let binds = |record: u8| state.waived.0 != record || term <= state.waived.1;
+        let is_suspended = || {
+            self.suspension(state, log).is_some_and(|it| it.member == member && binds(it.record))
+        };
         match weight {
             Registered | Vouched if is_suspended() && !self.lacks(Demotion) => Unregistered,
             Unregistered if is_sponsored => Vouched,

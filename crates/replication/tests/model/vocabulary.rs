@@ -23,7 +23,7 @@ pub(crate) struct Bounds {
     pub replacement: bool,
     /// Whether the old machine may then be restarted, or emptied.
     pub revival: bool,
-    /// Whether an operator may vouch for a restarted replica whose disk is intact.
+    /// Whether an operator may vouch for a restarted replica whose disk is intact, and waive a suspension.
     pub vouching: bool,
     /// Whether a leader may suspend any other member, dead or not.
     pub suspension: bool,
@@ -82,6 +82,10 @@ pub(crate) enum Safeguard {
     CommittedSuspension,
     /// A sponsor's log has no later registration of the suspended member, even an uncommitted one.
     ReturnEndsSponsorship,
+    /// A suspension is waived only once the process of the survivor that is left out has ended.
+    StoppedSponsor,
+    /// A waiver holds only for later terms.
+    FreshWaiver,
     /// An empty replica stands in only by a suspension that has committed.
     CommittedStandIn,
     /// A clone is not started beside its running original while a member is suspended. This one is
@@ -141,6 +145,10 @@ pub(crate) enum ModelStep {
         campaign: usize,
     },
     Vouch,
+    /// An operator waives the suspension in this replica's log, and tells all but `missing`.
+    Waive {
+        missing: usize,
+    },
     Restart,
     Wipe,
     /// The oldest copy there is. Old appends can then make it any later one.

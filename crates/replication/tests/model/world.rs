@@ -67,6 +67,7 @@ impl Rules {
             self.appends(state, who, &mut steps);
             self.recoveries(state, me, &mut steps);
             steps.extend(self.stand_in(state, who));
+            steps.extend(self.waiver(state, who));
             self.faults(state, who, &mut steps);
             for step in steps.drain(..) {
                 if let (Win, _) | (ClaimRegistration, Unregistered | Restored | Vouched) =
@@ -113,7 +114,7 @@ impl Rules {
                 weight => {
                     let is_sponsored = state.replicas[member].sponsored_votes >> at & 1 == 1
                         || self.sponsored(state, who, me) == Some(member);
-                    self.counted_as(state, log, (member, weight), is_sponsored)
+                    self.counted_as(state, (term, log), (member, weight), is_sponsored)
                 }
             };
             if me.runs == Some(at as u8) && self.voters.is_quorum(vote) {
@@ -257,6 +258,10 @@ impl Rules {
                 self.reboot(&mut state, &mut me, if is_clone { Restore } else { Wipe });
             }
             Vouch => me.is_vouched = true,
+            Waive { missing } => {
+                self.waive(&mut state, who, missing);
+                me = state.replicas[who];
+            }
             Restart | Wipe if me.is_ghost => {
                 let (restarts, bad_disks) = (state.restarts, state.bad_disks);
                 self.reboot(&mut state, &mut me, step);
@@ -354,7 +359,12 @@ impl Rules {
                     let is_sponsored =
                         state.replicas[member].sponsored_acks[term] >> index & 1 == 1;
                     let said = (member, state.best(member, ack));
-                    self.counted_as(state, log.through(*index), said, is_sponsored)
+                    self.counted_as(
+                        state,
+                        (term as u8 + 1, log.through(*index)),
+                        said,
+                        is_sponsored,
+                    )
                 })
             };
             state.commit_index[term] =

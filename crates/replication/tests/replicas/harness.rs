@@ -186,6 +186,16 @@ impl GroupHarness {
         members.iter().for_each(|member| self.admin(*member, AdminCommand::Vouch));
     }
 
+    /// What `meridian vouch --stopped` does besides.
+    pub(crate) fn waive(&mut self, members: &[usize], missing: u8) {
+        let last = members.iter().map(|at| self.replicas[*at].group.last_index()).max();
+        let term = members.iter().map(|at| self.replicas[*at].group.term()).max().unwrap();
+        let (missing, through) = (Lane(missing), last.unwrap());
+        for member in members {
+            self.admin(*member, |boot| AdminCommand::Waive { boot, missing, through, term });
+        }
+    }
+
     pub(crate) fn replica_state(&self, member: usize) -> ReplicaState {
         self.replicas[member].group.replica_state()
     }

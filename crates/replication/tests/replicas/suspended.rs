@@ -86,14 +86,48 @@ fn a_member_that_was_wrongly_presumed_dead_counts_only_once_both_others_have_tak
 }
 
 #[test]
-fn an_operators_word_lets_a_suspended_member_stand_in_for_a_lost_survivor() {
+fn a_waiver_lets_a_suspended_member_stand_in_for_a_lost_survivor() {
     let mut rig = led_by_the_first(3);
     suspend_the_third(&mut rig);
     assert!(!rig.elects(1, &[1, 2]));
-    rig.vouch(&[1, 2]);
+    rig.waive(&[1, 2], 0);
     assert!(rig.elects(1, &[1, 2]));
     rig.propose(1, "acked", &[1, 2]);
     assert!(rig.reaches(&[1, 2], |rig| rig.records(2) == ["acked"] && !is_suspended(rig, 2)));
+}
+
+/// Member 0 may only be frozen, and would go on sponsoring.
+#[test]
+fn a_word_for_their_disks_lets_no_two_commit_without_a_sponsor() {
+    let mut rig = led_by_the_first(3);
+    suspend_the_third(&mut rig);
+    rig.restart(2);
+    rig.vouch(&[1, 2]);
+    assert!(!rig.elects(1, &[1, 2]) && !rig.elects(2, &[1, 2]));
+}
+
+#[test]
+fn a_waiver_commits_no_record_that_the_survivors_have_replaced() {
+    let mut rig = led_by_the_first(3);
+    suspend_the_third(&mut rig);
+    let old = rig.backup(0);
+    let replaced = rig.replicas[0].group.propose("replaced".into());
+    assert!(rig.reaches(&[0, 2], |rig| rig.replicas[2].group.last_index() >= replaced));
+    rig.replay_sync_notices(0, 2);
+    rig.restore(0, old);
+    assert!(rig.elects(1, SURVIVORS) && rig.registers(0, SURVIVORS));
+    rig.waive(&[1, 2], 0);
+    rig.step(&[2]);
+    assert!(rig.elects(1, &[1, 2]) && rig.records(2).is_empty());
+}
+
+#[test]
+fn a_waiver_that_comes_late_ends_no_later_suspension() {
+    let mut rig = led_by_the_first(3);
+    let (missing, through) = (Lane(0), rig.replicas[1].group.last_index());
+    suspend_the_third(&mut rig);
+    rig.admin(1, |boot| AdminCommand::Waive { boot, missing, through, term: 1 });
+    assert!(!rig.elects(1, &[1, 2]));
 }
 
 #[test]
@@ -228,11 +262,11 @@ fn survivors_go_on(rig: &mut GroupHarness) -> bool {
 }
 
 #[test]
-fn a_word_ends_the_sponsorship_of_a_survivor_that_cannot_reach_the_third() {
+fn a_waiver_ends_the_sponsorship_of_a_survivor_that_cannot_reach_the_third() {
     let mut rig = led_by_the_first(3);
     suspend_the_third(&mut rig);
     rig.measure_links(|from, to| (from != 0 && to != 0).then_some(1));
-    rig.vouch(ALL);
+    rig.waive(ALL, 0);
     commit_with_the_third_and_forget(&mut rig);
     assert!(!survivors_go_on(&mut rig));
 }
@@ -241,7 +275,7 @@ fn a_word_ends_the_sponsorship_of_a_survivor_that_cannot_reach_the_third() {
 fn a_survivor_that_was_down_for_the_word_does_not_sponsor_by_the_waived_suspension() {
     let mut rig = led_by_the_first(3);
     suspend_the_third(&mut rig);
-    rig.vouch(&[1, 2]);
+    rig.waive(&[1, 2], 0);
     rig.restart(0);
     rig.replicas[0].group.vouch();
     assert!(rig.elects(1, SURVIVORS) && rig.registers(0, SURVIVORS));
@@ -250,7 +284,7 @@ fn a_survivor_that_was_down_for_the_word_does_not_sponsor_by_the_waived_suspensi
 }
 
 #[test]
-fn a_word_beside_a_member_that_stays_dead_interrupts_the_sponsorship_only_briefly() {
+fn a_word_beside_a_member_that_stays_dead_leaves_the_sponsorship() {
     let mut rig = led_by_the_first(3);
     suspend_the_third(&mut rig);
     lose_the_third(&mut rig, 1);
@@ -271,7 +305,7 @@ fn a_disk_that_is_known_to_be_a_copy_has_no_sponsor() {
 }
 
 /// In the first story member 1 only restarts, and the survivors must go on. In the others it has
-/// forgotten a record, which it committed with the third after a word, or with a clone of member 0.
+/// forgotten a record, which it committed with the third after a waiver, or with a clone of member 0.
 #[test]
 fn survivors_that_must_go_on_have_the_same_disks_as_two_that_have_missed_a_record() {
     let disks_after = |story: fn(&mut GroupHarness)| {
@@ -282,7 +316,7 @@ fn survivors_that_must_go_on_have_the_same_disks_as_two_that_have_missed_a_recor
     };
     let restarted = disks_after(|rig| rig.restart(1));
     let vouched = disks_after(|rig| {
-        rig.vouch(&[1, 2]);
+        rig.waive(&[1, 2], 0);
         commit_with_the_third_and_forget(rig);
     });
     let cloned = disks_after(|rig| {
@@ -372,6 +406,7 @@ fn one_that_stands_in_makes_no_quorum_of_two() {
     rig.propose(0, "doubtful", &[0, 2]);
     assert!(rig.records(0).is_empty());
     rig.vouch(&[1, 2]);
+    rig.waive(&[1, 2], 0);
     assert!(!rig.elects(1, &[1, 2]));
 }
 

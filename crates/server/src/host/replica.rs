@@ -1,7 +1,6 @@
 //! Hosts a hub or a stripe replica, with its write-ahead log.
 
 use std::sync::Arc;
-use std::sync::atomic::Ordering;
 
 use meridian_model::{Instant, Peer};
 use meridian_protocol::disk::RecoveredDisk;
@@ -41,8 +40,7 @@ impl HostedRole for HostedReplica {
             LogStore::open(&host.dir, &host.space, is_only_copy, host.disk.clone(), report)?;
         let inbox = Arc::clone(&host.inbox);
         let tape_reader = Arc::new(HostedReader { disk: found.tape_reader, inbox });
-        let mut found = RecoveredDisk { identity: host.identity, tape_reader, ..found };
-        found.identity.is_complete &= !host.was_resumed.load(Ordering::Relaxed);
+        let found = RecoveredDisk { identity: host.identity, tape_reader, ..found };
         let (cluster, budget, now) =
             (host.cluster(), host.resources.budget(host.me), host.clock.now());
         let has_certifier_thread = has_certifier_thread(&cluster, host.me);

@@ -2,7 +2,6 @@
 
 use std::path::PathBuf;
 use std::sync::Arc;
-use std::sync::atomic::AtomicBool;
 use std::time::Duration;
 
 use meridian_model::{Cluster, Instant, Peer, Region};
@@ -106,8 +105,6 @@ pub(crate) struct RoleHost {
     pub(crate) space: Arc<SpaceMonitor>,
     pub(crate) log_pool: Arc<LogPool>,
     pub(crate) clock: NodeClock,
-    /// Its machine may have been resumed, which ends what the operator said of its disk.
-    pub(crate) was_resumed: AtomicBool,
     pub(crate) inbox: Arc<Inbox>,
     pub(crate) transport: Arc<Transport>,
     pub(crate) background: Handle,
