@@ -159,7 +159,8 @@ def trim(old: Operator, new: Operator, position: int) -> None:
         new.heal()
     new.expect_health()
     is_gone = lambda: "error" in ask(new, "history", {"entity": HOT[0], "at": first})
-    old.expect("old history is trimmed", 27, is_gone, HEALTH_TIMEOUT)
+    # A restored history expires only once the new cluster has run for as long as its retention.
+    old.expect("old history is trimmed", 27, is_gone, age + HEALTH_TIMEOUT)
     new.demo.ask("retention", "set", "forever")
     old.record.add("retention", position=position, keeps_after=time.time() - age)
 

@@ -20,7 +20,7 @@ impl Archive {
             *current = writer.publish(catalog);
         }
         live.applied = assert_follows(live.applied, FoldNumber::ZERO, span);
-        live.time = live.time.max(span.time);
+        (live.time, live.written) = (live.time.max(span.time), None);
         live.unsaved_dates.extend(&history.dates);
         let writes = history.rows.iter().map(|(position, write)| {
             let provenance = history.source_of(*position).map(|it| {

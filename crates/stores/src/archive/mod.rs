@@ -127,10 +127,14 @@ struct ArchiveState {
     time: LogTime,
     /// Of the last fold that has been applied since it was opened.
     date: Date,
+    /// The log time of the last write, if that has been applied since it was opened.
+    written: Option<LogTime>,
     /// The log time at which the last save began.
     save_began: LogTime,
     unsaved_bytes: usize,
     imported: bool,
+    /// Since the last save began. Another is then due.
+    has_trimmed: bool,
     /// A whole backup, which waits for its entry in the log.
     staged: Option<(RestoredHistory, Arc<Catalog>)>,
 }
@@ -363,6 +367,7 @@ impl Store for Archive {
             live.applied = assert_follows(live.applied, first + nth, batch);
             live.time = live.time.max(batch.time);
             live.date = batch.date.unwrap_or(live.date);
+            live.written = batch.entries.last().map(|_| live.time).or(live.written);
             if let Some(date) = batch.date.filter(|_| batch.through > batch.after) {
                 live.unsaved_dates.push((date, batch.through));
                 live.unsaved_bytes += size_of::<DateMark>();
@@ -384,7 +389,8 @@ impl Store for Archive {
 
     fn save_urgency(&self) -> SaveUrgency {
         let live = lock(&self.live);
-        self.spec.tuning.urgency(live.unsaved_bytes, live.time - live.save_began, live.imported)
+        let is_urgent = live.imported || live.has_trimmed;
+        self.spec.tuning.urgency(live.unsaved_bytes, live.time - live.save_began, is_urgent)
     }
 
     fn save(&self) -> Result<()> {
@@ -397,6 +403,7 @@ impl Store for Archive {
         // A full archive applies nothing until this save ends, so no apply would hurry it.
         self.pace_writes(&live, self.spec.tuning.full_bytes());
         (live.save_began, live.unsaved_bytes, live.imported) = (live.time, 0, false);
+        live.has_trimmed = false;
         let (cut, dates) = (live.unsaved.cut(), live.unsaved_dates.clone());
         drop(live);
 
@@ -428,6 +435,7 @@ impl Store for Archive {
         let (catalog, unsaved) = (catalog.ok_or(QueryError::Unavailable)?, live.unsaved.clone());
         if let Query::PositionAt(date) = *query
             && let Some(position) = date_index::position_among(&live.unsaved_dates, date)
+            && position >= catalog.forgotten.through
         {
             return Ok(QueryAnswer::Position(Some(position)));
         }
@@ -442,7 +450,8 @@ impl Store for Archive {
             Query::PositionAt(date) => {
                 meter.spend(snapshot.catalog.dates.work_at(*date))?;
                 match snapshot.catalog.dates.position_at(blobs, *date)? {
-                    None if oldest > Position::ZERO => gone,
+                    // The marks that followed an earlier one may have been forgotten.
+                    found if found.unwrap_or_default() < oldest => gone,
                     found => Ok(QueryAnswer::Position(found)),
                 }
             }

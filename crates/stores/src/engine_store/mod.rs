@@ -17,18 +17,22 @@ use std::sync::{Arc, Mutex, RwLock};
 use std::time::Duration;
 
 use meridian_model::query::{Query, QueryError};
-use meridian_model::{FoldNumber, LogTime, Position, codec};
+use meridian_model::{FoldNumber, LogTime, Position, StoreKind, codec};
 use meridian_protocol::records::{FeedBatch, Watermark};
-use meridian_storage::engine::{CompactionFilterFactory, Engine, RESERVED};
+use meridian_storage::engine::{CompactionFilterFactory, Engine, RESERVED, Slice};
 use serde::{Deserialize, Serialize};
 pub(crate) use transfer::EngineExport;
 use transfer::EngineRestore;
 
+use crate::time_index::LogTimeGain;
 use crate::{
     AnswerResult, Checkpoint, Chunk, Dataset, QueryMeter, Result, Retention, SaveUrgency,
     ScrubThrottle, Store, StoreError, StoreSpec, TimeIndex, Tuning, assert_follows, lock, read,
     write,
 };
+
+/// Gives the value of a key, among rows that have yet to be opened.
+pub(crate) type RowLookup<'a> = &'a dyn Fn(&[u8]) -> Result<Option<Slice>>;
 
 /// How one kind of store lays itself out in rows.
 ///
@@ -37,6 +41,11 @@ use crate::{
 pub trait Schema: Sized + Send + Sync + 'static {
     /// If rows may be far larger than their writes: the size of the parts to apply a fold in.
     const PART_BYTES: Option<usize> = None;
+
+    /// Refuses a save or a checkpoint that must not be served. It may look only at the first few keys.
+    fn vet(_row: RowLookup<'_>) -> Result<()> {
+        Ok(())
+    }
 
     /// `engine` is empty, or holds the rows of a save.
     fn open(engine: Arc<dyn Engine>, spec: &StoreSpec) -> Result<Self>;
@@ -215,6 +224,7 @@ struct SharedProgress {
 struct StoreWriter {
     header: StoreHeader,
     sealed_at: LogTime,
+    gain: LogTimeGain,
     incoming: Option<EngineRestore>,
 }
 
@@ -237,6 +247,7 @@ impl<S: Schema> EngineStore<S> {
         if !header.is_valid {
             engine.clear(&codec::seal(spec.format(), &header))?;
         }
+        S::vet(&|key| engine.get(key))?;
         let (saving, writer, schema, progress) = Default::default();
         let store = Self { engine, spec: spec.clone(), saving, writer, schema, progress };
         store.resume(&mut lock(&store.writer), header)?;
@@ -258,7 +269,7 @@ impl<S: Schema> EngineStore<S> {
         *lock(&self.progress) =
             SharedProgress { applied: mark, horizon, saved: mark, retention, ..Default::default() };
         let header = StoreHeader { is_valid: true, ..header };
-        *writer = StoreWriter { sealed_at: header.time, header, incoming: None };
+        *writer = StoreWriter { sealed_at: header.time, header, ..StoreWriter::default() };
         *write(&self.schema) = Some(schema);
         Ok(())
     }
@@ -284,6 +295,12 @@ impl<S: Schema> EngineStore<S> {
         let horizon =
             Horizon { oldest: horizon.oldest.min(writer.header.mark.position), ..horizon };
         for (batch, nth) in batches.iter().zip(0..) {
+            // A stream's entries must be old by the date too. A replay's log times are too coarse to compare.
+            let is_aged_by_both = self.spec.kind == StoreKind::Stream && first > FoldNumber::ZERO;
+            if let Some(date) = batch.date.filter(|_| is_aged_by_both) {
+                let gain = writer.gain.take(batch.time, date);
+                writer.header.versions.postpone(gain);
+            }
             writer.header.advance(first + nth, batch, tuning, held);
             schema.apply(batch, horizon)?;
         }
@@ -442,6 +459,7 @@ impl<S: Schema> Store for EngineStore<S> {
         let mut incoming = incoming.ok_or(StoreError::BadCheckpoint)?;
         let header = incoming.take(self.spec.format(), chunk)?;
         if chunk.number == 0 {
+            S::vet(&|key| Ok(incoming.get(key))).or(Err(StoreError::BadCheckpoint))?;
             self.empty(Watermark::default())?;
             // If the rest never comes, an import may begin it again.
             writer.header = StoreHeader { is_valid: true, ..StoreHeader::default() };

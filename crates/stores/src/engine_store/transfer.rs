@@ -3,7 +3,7 @@
 use bytes::Bytes;
 use meridian_model::{Format, Position, codec};
 use meridian_protocol::records::Watermark;
-use meridian_storage::engine::{KEY_BYTES, RESERVED, Row, Rows};
+use meridian_storage::engine::{KEY_BYTES, RESERVED, Row, Rows, Slice};
 use serde::{Deserialize, Serialize};
 
 use super::StoreHeader;
@@ -87,6 +87,11 @@ impl EngineRestore {
             self.rows.push(Row { version, ..Row::new(key, value) });
         }
         Ok(body.header)
+    }
+
+    /// Among the rows that have not been drained.
+    pub(super) fn get(&self, key: &[u8]) -> Option<Slice> {
+        self.rows.iter().find(|row| *row.key == *key).map(|row| row.value.clone())
     }
 
     pub(super) fn bytes(&self) -> usize {

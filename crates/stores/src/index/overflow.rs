@@ -11,7 +11,7 @@
 //! last of that column, here or in memory. A flush takes these changes into the pages like any
 //! others. It never ends within a step, so from then on whole rows are ignored, and compacted away.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, VecDeque};
 use std::iter::Peekable;
 use std::ops::{ControlFlow, Range};
 
@@ -42,6 +42,27 @@ fn change_key(zone: Zone, (offset, column): Cell) -> [u8; 13] {
 
 fn cell_in(change_key: &[u8]) -> Result<Cell> {
     number_in(change_key).map(|number| ((number >> 32) as ZoneOffset, number as ColumnId))
+}
+
+/// The steps that have overflowed and not expired, each as the positions at which a flush would cut it.
+pub(super) struct OverflowedSteps(VecDeque<Range<Position>>);
+
+impl OverflowedSteps {
+    /// Where the steps of an earlier boot end is not known, so they count as one.
+    pub(super) fn new(flushed: Position, overflowed: Position) -> Self {
+        Self(std::iter::once(flushed.next()..overflowed).collect())
+    }
+
+    pub(super) fn push(&mut self, first: Position, last: Position) {
+        self.0.push_back(first..last);
+    }
+
+    /// The latest position, up to `expired`, at which a flush may end. A horizon usually ends a batch,
+    /// but a replay's floor may be anywhere.
+    pub(super) fn flushable(&mut self, expired: Position) -> Position {
+        while self.0.pop_front_if(|step| step.end <= expired).is_some() {}
+        self.0.front().map_or(expired, |step| expired.min(step.start.previous()))
+    }
 }
 
 /// Writes one step's changes, which must have whole positions. Returns the number of rows.

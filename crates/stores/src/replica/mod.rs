@@ -427,6 +427,7 @@ impl StoreReplica {
         self.refill.tick(now, self.saved.fold);
         self.replay(now, effects);
         let may_restore = !self.applying && !self.saving && !self.is_stopped();
+        let prefers_replay = self.prefers_replay();
         if let Some(recipient) = &mut self.recipient {
             self.queries.refuse_all();
             let has_data = self.applied.position > Position::ZERO;
@@ -435,7 +436,7 @@ impl StoreReplica {
                 let job = recipient.restore_job(&mut self.spooler);
                 self.jobs.extend(job.inspect(|_| self.applying = true));
             }
-            if !(self.is_being_built && self.replayer.as_ref().is_some_and(Replayer::has_donors)) {
+            if !prefers_replay {
                 recipient.tick(
                     now,
                     (&self.siblings, &mut self.routes),
@@ -492,6 +493,7 @@ impl StoreReplica {
             None => {
                 let can_follow = self.recipient.is_none()
                     && self.unrestored.is_none()
+                    && !self.must_inherit()
                     && self.applied.destination().is_none();
                 (can_follow, self.backlog.head, self.applied.fold.into())
             }

@@ -63,12 +63,36 @@ impl StoreReplica {
         }
     }
 
+    /// An index refuses a checkpoint that may be spoiled, and every sibling's may be.
+    fn distrusts_siblings(&self) -> bool {
+        self.kind == StoreKind::Index && self.recipient.as_ref().is_some_and(|it| it.was_refused)
+    }
+
+    /// Whether a replay is under way that no sibling is to take over from.
+    pub(super) fn prefers_replay(&self) -> bool {
+        self.replayer.as_ref().is_some_and(|it| {
+            (self.is_being_built && it.has_donors())
+                || (self.distrusts_siblings() && !it.lacks_donor())
+        })
+    }
+
+    /// A new shard of the archive begins with what the old ones hold. The log may still have history
+    /// that they have forgotten.
+    pub(super) fn must_inherit(&self) -> bool {
+        self.kind == StoreKind::Archive
+            && self.is_being_built
+            && self.applied == Watermark::default()
+    }
+
     /// Replays the archive for as long as the store needs seeding and no sibling will do it. A
     /// checkpoint is preferred, since its size does not grow with the history.
     pub(super) fn replay(&mut self, now: Instant, effects: &mut Vec<Effect>) {
         let siblings = self.siblings.len();
-        let waiting =
-            self.recipient.as_ref().filter(|it| siblings == 0 || it.lacks_donor(siblings));
+        let waiting = self.recipient.as_ref().filter(|it| {
+            siblings == 0
+                || it.lacks_donor(siblings)
+                || (self.distrusts_siblings() && !it.has_donor())
+        });
         let can_go_on = !self.archives.is_empty()
             && self.replayer.as_ref().is_none_or(|it| it.has_parts(&self.archives));
         let Some(base) = waiting.map(Recipient::base).filter(|_| can_go_on) else {
@@ -103,6 +127,7 @@ impl StoreReplica {
     fn stranded_below(&self, now: Instant) -> Option<FoldNumber> {
         let base = self.follower.stranded_below(now, self.backlog.head).map(FoldNumber::from);
         let base = base.max(self.unrestored.map(|(fold, _)| fold));
+        let base = base.max(self.must_inherit().then_some(FoldNumber(1)));
         base.or(self.applied.destination().map(|_| FoldNumber::ZERO))
     }
 

@@ -362,3 +362,22 @@ fn the_clusters_retention_shortens_its_own_down_to_five_minutes() {
         assert!(expected.contains(&kept(&*store)), "{retention:?}: {}", kept(&*store));
     }
 }
+
+#[test]
+fn entries_are_dropped_only_once_they_are_old_by_both_the_date_and_log_time() {
+    let [minute, second] = [60, 1].map(Duration::from_secs);
+    for (timed, dated, is_kept) in
+        [(minute, second, true), (second, minute, true), (minute, minute, false)]
+    {
+        let store = open(Medium::Memory(&MemoryDisk::default()), 8 << 10, 1 << 30);
+        fill(&*store, 1, 1);
+        for nth in 0..100 {
+            let time = meridian_model::LogTime::ZERO + timed * nth;
+            let date = Some(meridian_model::Date::ZERO + dated * nth);
+            let (after, through) = (Position(1), Position(1));
+            let idle = FeedBatch { after, through, time, date, ..FeedBatch::default() };
+            store.apply(store.applied().fold.next(), &[idle]).unwrap();
+        }
+        assert_eq!(events(&*store, "", 0).is_ok(), is_kept, "{timed:?} and {dated:?}");
+    }
+}

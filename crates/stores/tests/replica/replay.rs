@@ -1,9 +1,15 @@
 //! A copy whose feed is gone, and whose siblings are too.
 
-use meridian_model::{Peer, Position, StoreKind};
+use std::sync::Arc;
+use std::time::Duration;
+
+use meridian_model::cluster::{Change, SetPlan};
+use meridian_model::{Peer, Position, Shard, StoreKind};
 use meridian_protocol::status::{Status, StoreActivity};
-use meridian_protocol::{Message, Trouble};
-use meridian_stores::{BlobStore, JobClass, SaveUrgency};
+use meridian_protocol::{Input, Message, Trouble};
+use meridian_stores::{
+    BlobStore, EngineStore, Index, JobClass, Medium, SaveUrgency, Store, StoreError, StoreSpec,
+};
 
 use crate::world::{FAR, ME, NEAR, ReplicaWorld, is_chunk, of_kind};
 
@@ -139,4 +145,69 @@ fn it_lacks_a_donor_only_while_no_archive_answers_either() {
     world.until(|world| world.status(ME).applied.position > Position::ZERO);
     assert_eq!(trouble(&world), Some(Trouble::Seeding));
     assert_rebuilt_like(&mut world, ME, sibling);
+}
+
+/// Leaves a running index as release 0.2.0 would have: with flushed overflow, and no row that vouches for it.
+fn unvetted_index() -> (ReplicaWorld, Peer) {
+    let (mut world, index) =
+        (ReplicaWorld::new(0, &[archive(ME)]), of_kind(StoreKind::Index, FAR[0]));
+    world.tuning.index.recent_bytes = 0;
+    world.start(index);
+    for _ in 0..20 {
+        world.write(5);
+        world.run_for(600);
+    }
+    world.catch_up();
+    world.copies[&index].store.save().unwrap();
+    let engine = Medium::Memory(&world.disks[&index]).engine(&world.tuning).unwrap();
+    let spec = StoreSpec::new(&world.cluster, StoreKind::Index, Shard(0), world.tuning);
+    let store = EngineStore::<Index>::open(Arc::clone(&engine), &spec).unwrap();
+    engine.delete(&[1, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 1]);
+    store.save().unwrap();
+    world.copies.get_mut(&index).unwrap().store = Arc::new(store);
+    (world, index)
+}
+
+#[test]
+fn an_index_that_an_earlier_release_may_have_spoiled_does_not_open() {
+    let (world, index) = unvetted_index();
+    let spec = StoreSpec::new(&world.cluster, StoreKind::Index, Shard(0), world.tuning);
+    let opened = meridian_stores::open(&spec, Medium::Memory(&world.disks[&index]));
+    assert!(matches!(opened, Err(StoreError::Damaged(_))));
+}
+
+#[test]
+fn the_archive_is_replayed_in_place_of_a_checkpoint_that_may_be_spoiled() {
+    let ((mut world, sibling), me) = (unvetted_index(), of_kind(StoreKind::Index, ME));
+    world.trim();
+    world.start(me);
+    world.catch_up();
+    assert!(chunks_from(&world, sibling) > 0 && chunks_from(&world, archive(ME)) > 0);
+    assert_eq!(world.digest(me), world.digest(sibling));
+}
+
+#[test]
+fn a_new_shard_of_the_archive_forgets_what_the_old_one_has_though_the_log_still_holds_it() {
+    let mut world = ReplicaWorld::new(0, &[archive(ME)]);
+    world.is_dated = true;
+    for _ in 0..4 {
+        world.write(10);
+        world.run_for(600);
+    }
+    let old = Arc::clone(&world.copies[&archive(ME)].store);
+    while old.compact(Some(Duration::from_millis(1))).unwrap() {}
+    let is_forgotten =
+        |it: &dyn Store| it.answer(Position(1), &crate::common::get_all("e")).is_err();
+    assert!(is_forgotten(&*old));
+    crate::common::save_if_due(&*old);
+
+    let hosts = [ME, FAR[0], FAR[1]].map(|it| world.cluster.host(archive(it)).unwrap());
+    let (kind, hosts) = (StoreKind::Archive, vec![hosts.into(); 2]);
+    let plan = SetPlan { kind, attributes: Default::default(), hosts };
+    world.cluster.apply(&Change::Build(plan.into())).unwrap();
+    world.input(archive(ME), Input::Configured(world.cluster.clone().into()));
+    let new = Peer::Store { region: ME.region(), kind, shard: Shard(1), copy: 0 };
+    world.start(new);
+    world.catch_up();
+    assert!(is_forgotten(&*world.copies[&new].store));
 }

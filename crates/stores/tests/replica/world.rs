@@ -8,7 +8,7 @@ use bytes::Bytes;
 use meridian_model::cluster::{ClusterFile, NodeConfig, Shards};
 use meridian_model::query::{Query, QueryAnswer, QueryBudget, QueryError};
 use meridian_model::{
-    Attributes, Changes, Cluster, ClusterId, Entry, Index, Instant, Key, Lane, LogTime, Peer,
+    Attributes, Changes, Cluster, ClusterId, Date, Entry, Index, Instant, Key, Lane, LogTime, Peer,
     Position, Region, Shard, StoreKind, Stripe, ValueRef, codec,
 };
 use meridian_protocol::disk::{RecoveredDisk, TapeId};
@@ -140,12 +140,16 @@ pub(crate) struct ReplicaWorld {
     pub(crate) is_backfilled: bool,
     /// Replicas of the stripe that offer and send no records.
     pub(crate) silent_stripes: Vec<Peer>,
+    /// Whether the next folds have dates.
+    pub(crate) is_dated: bool,
     link_free_at: Instant,
     /// Everything that was sent: from, to, and what.
     pub(crate) sent: Vec<(Peer, Peer, Message)>,
     /// Why a copy could not import. Its job is dropped, as its host would drop it.
     pub(crate) failed_import: Option<String>,
-    cluster: Cluster,
+    /// For the copies that are started from now on.
+    pub(crate) tuning: Tuning,
+    pub(crate) cluster: Cluster,
     pub(crate) disks: BTreeMap<Peer, MemoryDisk>,
     stripes: BTreeMap<Peer, Publisher>,
     /// Indexes into `sent`, by arrival time.
@@ -172,10 +176,12 @@ impl ReplicaWorld {
             dead_relays: Vec::new(),
             is_backfilled: true,
             silent_stripes: Vec::new(),
+            is_dated: false,
             link_free_at: Instant::ZERO,
             sent: Vec::new(),
             failed_import: None,
             stripes: stripes.map(|peer| (peer, Publisher::new(TapeId::Feed))).collect(),
+            tuning: Tuning::tiny(),
             cluster,
             disks: BTreeMap::new(),
             in_flight: BTreeMap::new(),
@@ -187,8 +193,8 @@ impl ReplicaWorld {
 
     /// If it is running, it crashes first. A recipe is a number of entities.
     pub(crate) fn start(&mut self, me: Peer) {
-        let Peer::Store { kind, .. } = me else { panic!("{me} is not a store") };
-        let spec = StoreSpec::new(&self.cluster, kind, Shard(0), Tuning::tiny());
+        let Peer::Store { kind, shard, .. } = me else { panic!("{me} is not a store") };
+        let spec = StoreSpec::new(&self.cluster, kind, shard, self.tuning);
         let memory = self.disks.entry(me).or_default().clone();
         let disk = Medium::Memory(&memory);
         let store = meridian_stores::open(&spec, disk).unwrap();
@@ -230,6 +236,7 @@ impl ReplicaWorld {
             hash,
             time,
             import,
+            date: self.is_dated.then(|| Date::from_micros(self.now.as_micros())),
             entries,
             ..FeedBatch::default()
         };

@@ -17,10 +17,10 @@ use meridian_model::{Date, Position};
 use serde::{Deserialize, Serialize};
 use survivors::Survivors;
 
-use super::Archive;
 use super::catalog::Catalog;
 use super::object::{ObjectMeta, WritesChecksum};
 use super::postings::{GroupNumber, RunMerge};
+use super::{Archive, ArchiveState};
 use crate::{Result, Tuning, lock};
 
 /// A base is rewritten once this share of the archive has expired since: a quarter.
@@ -73,17 +73,21 @@ pub(super) struct Trim {
 }
 
 impl Trim {
-    /// `None` unless one is due. Age goes by the log's dates, and by no clock here.
+    /// `None` unless one is due. An object must be old both by the log's dates and by log time, which
+    /// the cluster has seen pass. So no one wrong clock deletes anything.
     pub(super) fn begin(
         archive: &Archive,
         catalog: &Catalog,
         retention: Duration,
     ) -> Result<Option<Self>> {
-        let (now, objects) = (lock(&archive.live).date, &catalog.objects[..]);
+        let ArchiveState { date: now, time, written, .. } = *lock(&archive.live);
+        let objects = &catalog.objects[..];
         let through = |position| objects.partition_point(|it| it.last_position <= position);
+        let written_by = |it: &ObjectMeta| it.saved.1.min(written.unwrap_or(time));
         let older_than = |age: Duration| -> Result<usize> {
             let date = Date::ZERO + (now - Date::ZERO).saturating_sub(age);
-            Ok(through(catalog.dates.position_at(&*archive.blobs, date)?.unwrap_or_default()))
+            let dated = catalog.dates.position_at(&*archive.blobs, date)?.unwrap_or_default();
+            Ok(objects[..through(dated)].partition_point(|it| time - written_by(it) >= age))
         };
         let (based, expired) = (through(catalog.forgotten.through), older_than(retention)?);
         let is_due = based < expired
@@ -118,7 +122,10 @@ impl Trim {
             self.index = Some(index);
             return Ok(false);
         }
-        archive.amend(|catalog| self.commit(catalog, index)).map(|()| true)
+        archive.amend(|catalog| self.commit(catalog, index))?;
+        // Or a restart, or a replay into new shards, would bring back what queries have seen forgotten.
+        lock(&archive.live).has_trimmed = true;
+        Ok(true)
     }
 
     fn last(&self) -> &ObjectMeta {
@@ -170,7 +177,8 @@ impl Trim {
         let whole = catalog.checksum();
         catalog.replace_first_objects(self.old.len(), &self.base.objects);
         catalog.forgotten.writes += whole - catalog.checksum();
-        catalog.forgotten.through = self.last().last_position;
+        // A replay may have raised it since this began.
+        catalog.forgotten.through = catalog.forgotten.through.max(self.last().last_position);
         catalog.base.objects.retain(|it| it.groups.start >= self.last().groups.end);
         catalog.dates.forget_before(catalog.forgotten.through);
         Ok(())

@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 
 use meridian_model::query::{DigestFloors, Query, QueryAnswer, QueryError, VerifyId};
-use meridian_model::{Buckets, FoldNumber, LogTime, StoreKind, ValueRef, Write};
+use meridian_model::{Buckets, LogTime, StoreKind, ValueRef, Write};
 use meridian_protocol::records::FeedBatch;
 use rand::{RngExt, SeedableRng};
 use rand_pcg::Pcg64Mcg;
@@ -92,9 +92,18 @@ impl Twins {
     }
 }
 
+/// Applies a fold with no entries, this many seconds of log time after the start.
+fn apply_idle(store: &dyn Store, date: Date, seconds: u64) {
+    let (mark, time) = (store.applied(), LogTime::ZERO + Duration::from_secs(seconds));
+    let (after, through) = (mark.position, mark.position);
+    let idle = FeedBatch { after, through, time, date: Some(date), ..FeedBatch::default() };
+    store.apply(mark.fold.next(), &[idle]).unwrap();
+}
+
 fn floor(store: &dyn Store) -> Position {
     match store.answer(Position::ZERO, &common::get_all("any")) {
         Err(crate::AnswerError::Query(QueryError::TooOld { oldest, .. })) => oldest,
+        Err(crate::AnswerError::Query(QueryError::Unsupported)) => Position::ZERO,
         other => other.map(|_| Position::ZERO).unwrap(),
     }
 }
@@ -182,10 +191,8 @@ fn a_crash_at_any_step_of_a_trim_loses_nothing_that_is_kept() {
     (0..12).for_each(|_| twins.advance());
     for steps in 0.. {
         let disk = twins.disk.copy();
-        let (store, mark) = (open(StoreKind::Archive, &disk), twins.whole.applied());
-        let (after, through) = (mark.position, mark.position);
-        let idle = FeedBatch { after, through, date: Some(date(13)), ..FeedBatch::default() };
-        store.apply(FoldNumber(13), &[idle]).unwrap();
+        let store = open(StoreKind::Archive, &disk);
+        apply_idle(&*store, date(13), 13);
         disk.fail_after(steps);
         let trim = || {
             while store.compact(Some(RETENTION))? {}
@@ -210,17 +217,87 @@ fn a_trim_is_given_up_if_the_retention_is_lifted_before_it_ends() {
     assert_eq!(floor(&*twins.trimmed), Position::ZERO);
 }
 
+#[test]
+fn history_is_trimmed_only_once_it_is_old_by_both_the_date_and_log_time() {
+    const LATER: u64 = 1_000_000;
+    for (dated, seconds, trimmed_folds) in [(LATER, 4, 0), (4, LATER, 0), (LATER, LATER, 4)] {
+        let mut twins = Twins::new(2);
+        twins.run(4);
+        apply_idle(&*twins.trimmed, date(dated), seconds);
+        twins.trimmed.save().unwrap();
+        while twins.trimmed.compact(Some(RETENTION)).unwrap() {}
+        assert_eq!(floor(&*twins.trimmed), Position(trimmed_folds * FOLD_ENTRIES));
+    }
+}
+
 fn replayed(kind: StoreKind, archive: &dyn Store) -> Arc<dyn Store> {
     // It drops no version by itself, so only the base can make a position too old.
     let mut tuning = Tuning::default();
     tuning.retention *= 10;
-    let disk = MemoryDisk::default();
-    let store = crate::open(&common::spec(kind, tuning), Medium::Memory(&disk)).unwrap();
+    replayed_from(kind, tuning, &[(archive, u64::MAX)])
+}
+
+/// Each donor in turn is replayed until it ends, or the store has reached the position beside it.
+fn replayed_from(kind: StoreKind, tuning: Tuning, donors: &[(&dyn Store, u64)]) -> Arc<dyn Store> {
+    let (spec, disk) = (common::spec(kind, tuning), MemoryDisk::default());
+    let store = crate::open(&spec, Medium::Memory(&disk)).unwrap();
     let mut replay =
-        Replay::new((kind, Vec::new()), &[Buckets::ALL], Arc::new(MemoryDisk::default()));
-    let mut chunks = archive.replay_after(Position::ZERO, Buckets::ALL, kind).unwrap().unwrap();
-    while !replay.take(&*store, &chunks.next_chunk().unwrap()).unwrap() {}
+        Replay::new((kind, spec.regions), &[Buckets::ALL], Arc::new(MemoryDisk::default()));
+    for (donor, until) in donors {
+        let after = store.applied().position;
+        let mut chunks = donor.replay_after(after, Buckets::ALL, kind).unwrap().unwrap();
+        while store.applied().position.0 < *until
+            && !replay.take(&*store, &chunks.next_chunk().unwrap()).unwrap()
+        {}
+    }
     store
+}
+
+#[test]
+fn every_kind_of_store_is_exact_wherever_its_replay_changes_donors() {
+    // Every change of an index overflows, and is flushed as soon as the floor allows.
+    let kept = Duration::from_secs(1_000);
+    let mut tuning = Tuning { retention: kept, removals: kept, ..Tuning::tiny() };
+    (tuning.index.recent_bytes, tuning.index.flush_effort) = (0, 1 << 20);
+    for retention in [Some(RETENTION), None] {
+        let mut twins = Twins::new(8);
+        twins.run_with(retention, 20);
+        let (based, whole) = (&*twins.trimmed, &*twins.whole);
+        // As after a reshard, its one object does not end where the base does.
+        let recut = replayed(StoreKind::Archive, based);
+        let newest = whole.applied().position;
+        for kind in StoreKind::ALL {
+            let right = replayed_from(kind, tuning, &[(whole, u64::MAX)]);
+            for (first, second) in [(based, &*recut), (&*recut, whole), (whole, based)] {
+                for change_at in (1..newest.0 - FOLD_ENTRIES).step_by(110) {
+                    let store =
+                        replayed_from(kind, tuning, &[(first, change_at), (second, u64::MAX)]);
+                    // These pay for an index's flush.
+                    for _ in 0..12 {
+                        apply_idle(&*store, date(20), 20);
+                        while store.wants_compaction() && store.compact(None).unwrap() {}
+                    }
+                    // Later writes would hide a loss near the floor.
+                    let oldest = floor(&*store).max(floor(&*right));
+                    for at in [oldest + FOLD_ENTRIES, newest] {
+                        let [found, right] = [&store, &right]
+                            .map(|it| it.answer(at, &Query::digest(oldest)).unwrap());
+                        assert_eq!(found, right, "{kind:?}, with a change at {change_at}");
+                    }
+                }
+            }
+        }
+    }
+}
+
+#[test]
+fn an_archive_whose_donor_is_trimmed_in_mid_replay_misdates_nothing() {
+    let mut twins = Twins::new(9);
+    // Enough for the donor to drop a file of its date index.
+    twins.run(60);
+    let donors = [(&*twins.whole, 3 * FOLD_ENTRIES), (&*twins.trimmed, u64::MAX)];
+    let heir = replayed_from(StoreKind::Archive, Tuning::tiny(), &donors);
+    assert_agrees_from_its_floor(&*heir, &*twins.whole);
 }
 
 #[test]
