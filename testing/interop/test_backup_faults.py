@@ -166,8 +166,21 @@ def test_an_archive_with_no_checksum_extends_no_backup_of_a_lost_branch(tmp_path
         old.kill()
         shutil.rmtree(old.dir)
         (tmp_path / "earlier").rename(old.dir)
-        old.start()
+        words = "backup", "--cluster", old.start().file, "--to", backup
+        assert "has lost" in refusal(*words)
         for _ in range(4):
             fill(old)
-        assert "has lost" in refusal("backup", "--cluster", old.file, "--to", backup)
+        assert "has lost" in refusal(*words)
     assert meridian("backup", "--check", backup)["position"] == lost
+
+
+def test_an_empty_backup_that_the_retention_outruns_says_so(tmp_path):
+    with Cluster.alone(tmp_path / "old") as old:
+        words = "backup", "--cluster", old.file, "--to", tmp_path / "backup"
+        assert meridian(*words)["position"] == 0
+        fill(old)
+        old.run("backup", "--to", tmp_path / "makes-a-save")
+        old.run("retention", "set", "1s")
+        last = trim(old, old.dir / "archive-0")
+        assert "has forgotten" in refusal(*words)
+        assert meridian("backup", "--check", words[-1])["position"] >= last

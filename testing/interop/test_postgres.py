@@ -19,6 +19,7 @@ from meridian import Entry, remove, update
 
 from harness import (
     BINARY,
+    PATIENCE,
     Cluster,
     Port,
     Process,
@@ -433,3 +434,20 @@ def test_a_frozen_server_is_left_for_the_next_in_the_url(tables, stack, tmp_path
     first.freeze()
     second.execute(f"ALTER DATABASE {name} ALLOW_CONNECTIONS true")
     assert tables.at(client.write(update("b").set(n=2))) == {"a": {"n": 1}, "b": {"n": 2}}
+
+
+def test_a_cluster_is_founded_and_restored_while_its_database_is_down(stack, tmp_path):
+    with Cluster.alone(tmp_path / "old") as old:
+        old.run("write", "a", "n=1")
+        old.run("backup", "--to", tmp_path / "backup")
+    nowhere = f"postgresql://nobody@127.0.0.1:{stack.enter_context(Port()).number}/none"
+    new = Small(tmp_path / "new", stack, nowhere)
+    new.describe(new.nodes)
+    for node in new.main, *new.sql:
+        stack.enter_context(node)
+    new.run("init", "--found")
+    command = [BINARY, "restore", "--from", tmp_path / "backup", "--cluster", new.file]
+    restore = stack.enter_context(Process(command, tmp_path / "restore.log"))
+    assert restore.child.wait(2 * PATIENCE) == 0
+    assert restore.logged("not in every copy: kv/0 on sql-0")
+    assert new.run("read", "a")["entities"]["a"]["n"]["value"] == 1

@@ -2,8 +2,13 @@
 
 # mypy: allow-untyped-defs
 
-from harness import Cluster
+import subprocess
+
+import pytest
+
+from harness import ROOT, Cluster
 from test_backup import KEYS, call, meridian, refusal
+from test_backup_faults import trim
 
 
 def write(cluster, n):
@@ -31,9 +36,12 @@ def test_a_restore_is_not_repeated_over_later_writes(tmp_path):
         write(old, 1)
         old.run("backup", "--to", tmp_path / "backup")
         restore = "restore", "--from", tmp_path / "backup", "--cluster", new.file
-        assert meridian(*restore)["position"] == meridian(*restore)["position"]
+        at = meridian(*restore)["position"]
+        condition = {"entity": KEYS[0], "attribute": "n", "equals": 5}
+        assert call(new, "transact", conditions=[condition], writes=[])["outcome"] == "declined"
+        assert meridian(*restore)["position"] == at
         write(new, 2)
-        assert "has taken requests since" in refusal(*restore)
+        assert "has taken writes since" in refusal(*restore)
 
 
 def test_the_backup_of_an_empty_cluster_restores(tmp_path):
@@ -45,3 +53,98 @@ def test_the_backup_of_an_empty_cluster_restores(tmp_path):
         assert "not empty" in refusal(
             "restore", "--from", tmp_path / "backup", "--cluster", old.file
         )
+
+
+def restored(old, folder, *words):
+    """The next generation of a lone node, which has yet to be started."""
+    new = Cluster.alone(folder)
+    old.run("backup", "--to", folder / "backup")
+    answer = meridian("restore", "--from", folder / "backup", "--dir", new.dir, *words)
+    assert "error" not in answer
+    return new
+
+
+def outcome(answer):
+    return answer["error"]["code"] if "error" in answer else answer.get("outcome", "ok")
+
+
+def test_gaps_outlast_any_number_of_restores(tmp_path):
+    with Cluster.alone(tmp_path / "0") as old:
+        first = write(old, 1)
+        second, lost = write(old.restart(), 2), write(old, 3)
+        new = restored(old, tmp_path / "1", "--at", second)
+    kept, missing = [first - 1, first, second - 1, second], [5, first + 1, second - 2, lost]
+    for generation in "234":
+        with new as old:
+            reads = [outcome(call(old, "read", entities=KEYS, at=at)) for at in kept + missing]
+            assert reads == ["ok"] * len(kept) + ["invalid"] * len(missing)
+            kept.append(write(old, 4))
+            missing.append(write(old, 5))
+            new = restored(old, tmp_path / generation, "--at", kept[-1])
+
+
+def pay(cluster, sequence):
+    writes = [{"entity": KEYS[0], "add": {"n": 100}}]
+    return call(cluster, "transact", id={"client": "till", "sequence": sequence}, writes=writes)
+
+
+def test_a_request_with_no_stamp_does_not_run_again_after_any_number_of_restores(tmp_path):
+    def scan(cluster, sequence):
+        key = {"client": "depot", "sequence": sequence}
+        return call(cluster, "write", id=key, entity=KEYS[1], set={"n": 1}, ack="regional")
+
+    new = Cluster.alone(tmp_path / "0")
+    for sequence in 1, 2, 3:
+        with new as old:
+            resends = [send(old, earlier) for earlier in range(1, sequence) for send in (scan, pay)]
+            assert [outcome(it) for it in resends] == ["too_old"] * len(resends)
+            assert [outcome(send(old, sequence)) for send in (scan, pay)] == ["ok", "committed"]
+            paid = call(old, "read", entities=KEYS, latest=True)["entities"][KEYS[0]]["n"]
+            assert paid["value"] == 100 * sequence
+            new = restored(old, tmp_path / str(sequence))
+
+
+class RanTwice(AssertionError):
+    pass
+
+
+@pytest.mark.xfail(strict=True, raises=RanTwice, reason="resend-runs-again-after-restore")
+def test_a_request_that_the_retention_has_deleted_does_not_run_again_after_a_restore(tmp_path):
+    with Cluster.alone(tmp_path / "old") as old:
+        pay(old, 1)
+        old.run("backup", "--to", tmp_path / "makes-a-save")
+        old.run("retention", "set", "1s")
+        trim(old, old.dir / "archive-0")
+        write(old, 0)
+        with restored(old, tmp_path / "new") as new:
+            if outcome(pay(new, 1)) == "committed":
+                raise RanTwice
+
+
+def test_a_history_that_is_ahead_of_the_clocks_restores_and_its_times_never_fall(tmp_path):
+    source, steps = ROOT / "crates/cli/tests/processes/stepped_date.c", tmp_path / "steps"
+    subprocess.run(["cc", "-shared", "-fPIC", "-o", tmp_path / "date.so", source], check=True)
+    with steps.open("wb") as seconds:
+        seconds.truncate(365 * 86_400)
+    env = {"LD_PRELOAD": str(tmp_path / "date.so"), "STEPS": str(steps)}
+    with Cluster.alone(tmp_path / "ahead", env=env) as old:
+        write(old, 1)
+        second = restored(old, tmp_path / "second")
+        lost = write(old, 2)
+    with second:
+        # A restart must still leap past any position that it may have lost.
+        assert write(second, 3) + 100_000 < write(second.restart(), 4)
+        assert outcome(call(second, "read", entities=KEYS, at=lost)) == "invalid"
+        with restored(second, tmp_path / "third") as third:
+            write(third, 5)
+            times = [it["time"] for it in call(third, "history", entity=KEYS[0])["changes"]]
+    assert (len(times), times) == (4, sorted(times))
+
+
+def test_a_folder_that_was_started_without_the_backups_attributes_is_refused(tmp_path):
+    with Cluster.alone(tmp_path / "old") as old, Cluster.alone(tmp_path, attributes="") as bare:
+        write(old, 1)
+        old.run("backup", "--to", tmp_path / "backup")
+    assert "other attributes" in refusal(
+        "restore", "--from", tmp_path / "backup", "--dir", bare.dir
+    )

@@ -94,17 +94,19 @@ pub async fn back_up(
         bail!(MixedAfter(position));
     }
     let finished = last.as_ref().map_or(Position::ZERO, |last| last.position);
+    let was_empty = last.is_some() && finished == Position::ZERO;
     let run = BackupRun { cluster, location, log, finished, target, preferred, progress };
-    let position = run.extend_all().await;
-    if let (Err(error), Some(last)) = (&position, &last)
+    let held = run.extend_all().await;
+    if let (Err(error), Some(last)) = (&held, &last)
         && let Some(&MixedAfter(position)) = error.downcast_ref()
     {
         BackupSummary { mixed_after: Some(position), ..last.clone() }.write(location)?;
     }
+    let (start, position) = held?.into_inner();
     let summary = BackupSummary {
         cluster: cluster.id(),
         log,
-        position: position?,
+        position,
         time: time.max(last.and_then(|last| last.time)),
         shards,
         attributes: cluster.attributes().clone(),
@@ -118,6 +120,11 @@ pub async fn back_up(
             summary.position
         )
     })?;
+    ensure!(
+        start == Position::ZERO || !was_empty,
+        "the cluster has forgotten writes since the last backup, so {location} restores only from \
+         position {start} on: back up more often than the retention"
+    );
     Ok(summary)
 }
 
@@ -140,15 +147,15 @@ fn lock(location: &Location) -> Result<Option<File>> {
 }
 
 impl BackupRun<'_> {
-    /// Returns the last position whose state every shard has.
-    async fn extend_all(mut self) -> Result<Position> {
+    /// Returns the positions whose state every shard has.
+    async fn extend_all(mut self) -> Result<RangeInclusive<Position>> {
         loop {
             let shards = self.cluster.shards(StoreKind::Archive);
             let held = for_shards(shards, async |shard| self.extend(shard).await).await?;
             let start = held.iter().map(|it| *it.start()).max().expect("a cluster has shards");
             let end = held.iter().map(|it| *it.end()).min().expect("a cluster has shards");
             if start <= end {
-                return Ok(end);
+                return Ok(start..=end);
             }
             // The retention passed the first shards while they were copied. A shard's start is now fixed.
             self.target = start;
@@ -175,7 +182,11 @@ impl BackupRun<'_> {
         loop {
             let before = backup.saved();
             let attempt = async {
-                let donor = self.donor(shard, before.position, &tried).await?;
+                let donor = self.donor(shard, before.position, &tried).await;
+                if donor.is_err() && before.position > self.target {
+                    self.require_in_log(&backup).await?;
+                }
+                let donor = donor?;
                 self.pull(donor, &backup).await.with_context(|| format!("from {donor} to {place}"))
             };
             let Err(error) = attempt.await else {
@@ -230,7 +241,6 @@ impl BackupRun<'_> {
         }
     }
 
-    /// The donor has taken its checkpoint by now, so no loss can come between this and that.
     async fn require_in_log(&self, backup: &ShardWriter) -> Result<()> {
         let points = backup.points();
         let first_lost = async |points| {
@@ -251,7 +261,9 @@ impl BackupRun<'_> {
         let from = ArchiveCopy { cluster: self.cluster.id(), peer: donor };
         let request = PullRequest { from, after: backup.saved().position };
         let server = host_of(self.cluster, donor)?;
-        let mut download = Download::post(server, PULL_PATH, &request, SILENCE).await?;
+        let mut download =
+            Download::begin(server, PULL_PATH, Some(serde_json::to_vec(&request)?), SILENCE)
+                .await?;
         let mut received = BytesMut::new();
         loop {
             let Some((header, data)) = take_frame::<ChunkHeader>(&mut received)? else {
@@ -259,6 +271,7 @@ impl BackupRun<'_> {
                 continue;
             };
             let (store, bytes, chunk) = (Arc::clone(backup), data.len(), header.with(data));
+            // The donor has taken its checkpoint by now, so no loss can come between the check and that.
             if chunk.number == 0 {
                 match backup.continuation(&chunk)? {
                     Continuation::Checked => {}

@@ -4,22 +4,41 @@
 //! interrupted can be run again. By then every stripe has been bootstrapped, and a region whose hubs
 //! were left out is one that can be rebuilt.
 
+use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use anyhow::{Result, bail, ensure};
 use futures_util::future::join_all;
-use meridian_model::Peer;
+use meridian_model::{Cluster, Peer};
 use meridian_protocol::status::Status;
 use meridian_protocol::{AdminCommand, ReplicaState};
 
-use crate::{ClusterStatus, POLL, send_command};
+use crate::{ClusterStatus, POLL, send_command, wait_for};
 
 const TIMEOUT: Duration = Duration::from_secs(30);
 
-/// Refuses unless every role answers and the global log has not begun, since bootstrapping beside a
-/// replica that holds data could fork the log.
+/// Bootstraps a cluster once its nodes are up, and waits until it is ready. Returns what is still wrong
+/// with any copies in PostgreSQL.
+pub async fn found(cluster: &Arc<Cluster>, timeout: Duration) -> Result<Vec<String>> {
+    let is_up = |it: &ClusterStatus| outside_postgres(it, it.unreachable_nodes()).is_empty();
+    bootstrap(&wait_for(cluster, timeout, is_up).await?).await?;
+    let is_ready = |it: &ClusterStatus| outside_postgres(it, it.problems()).is_empty();
+    Ok(wait_for(cluster, timeout, is_ready).await?.problems())
+}
+
+/// Leaves out the sentences about copies in PostgreSQL, which nothing waits for.
+fn outside_postgres(polled: &ClusterStatus, mut problems: Vec<String>) -> Vec<String> {
+    for copy in polled.cluster.peers().filter(|peer| polled.cluster.postgres(*peer).is_some()) {
+        let subject = format!("{} ", polled.describe(copy));
+        problems.retain(|problem| !problem.starts_with(&subject));
+    }
+    problems
+}
+
+/// Refuses unless every role outside PostgreSQL answers and the global log has not begun, since
+/// bootstrapping beside a replica that holds data could fork the log.
 pub async fn bootstrap(polled: &ClusterStatus) -> Result<()> {
-    let absent = polled.unreachable_nodes().join("; ");
+    let absent = outside_postgres(polled, polled.unreachable_nodes()).join("; ");
     ensure!(absent.is_empty(), "every node must be up to bootstrap a cluster: {absent}");
     ensure!(
         !polled.has_history(),

@@ -118,13 +118,14 @@ pub(crate) struct Download {
 }
 
 impl Download {
-    pub(crate) async fn post(
+    /// A `POST` if there is a body, and otherwise a `GET`.
+    pub(crate) async fn begin(
         server: HttpEndpoint<'_>,
         path: &str,
-        body: &impl Serialize,
+        body: Option<Vec<u8>>,
         timeout: Duration,
     ) -> Result<Self> {
-        let request = build(server, path, Some(serde_json::to_vec(body)?))?;
+        let request = build(server, path, body)?;
         let exchange = async {
             let response = connect(server).await?.send_request(request).await?;
             if response.status() != 200 {

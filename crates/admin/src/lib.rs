@@ -22,7 +22,7 @@ mod status;
 mod upgrade;
 
 pub use backup::back_up;
-pub use bootstrap::bootstrap;
+pub use bootstrap::{bootstrap, found};
 pub use configuration::{amend, fetch_configuration, follow, follow_to, recall_stranded_replica};
 pub use diagnosis::{Finding, Symptom, diagnose};
 use meridian_model::ClusterId;

@@ -11,8 +11,10 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, ensure};
-use futures_util::future::join_all;
-use meridian_model::{Cluster, Date, Peer, Position, Restore, RestoredHistory, Shard, StoreKind};
+use futures_util::future::{join_all, try_join};
+use meridian_model::{
+    Cluster, Date, Edition, FormerLog, Peer, Position, Restore, RestoredHistory, Shard, StoreKind,
+};
 use meridian_protocol::status::{Status, StoreActivity, StoreStatus};
 use meridian_protocol::{AdminCommand, RegionHealth, Trouble};
 use meridian_server::backups::{
@@ -25,12 +27,14 @@ use serde_json::json;
 use tokio::sync::mpsc;
 use tokio::task::spawn_blocking;
 
-use crate::archives::{copies_of, for_shards, host_of, latest};
+use crate::archives::{copies_of, for_shards, has_writes_after, host_of};
 use crate::http::{self, AdminConnection};
 use crate::{ClusterStatus, POLL, send_command, wait_for};
 
 const OPEN_TIMEOUT: Duration = Duration::from_secs(15);
 const REQUEST_TIMEOUT: Duration = Duration::from_secs(60);
+/// A log's date lags behind its clocks by less.
+const NOTICEABLE_LEAD: Duration = Duration::from_secs(5);
 /// How often it says what it waits for, and the least that it waits for a spare copy to advance.
 const PATIENCE: Duration = Duration::from_secs(30);
 
@@ -52,8 +56,7 @@ pub async fn restore(
     history: RestoredHistory,
     progress: Progress<'_>,
 ) -> Result<Restore> {
-    let date = backup.date_of(history.through)?;
-    let polled = until_open(cluster, date).await?;
+    let polled = until_open(cluster).await?;
     let (cluster, earlier) = (&polled.cluster, logged(&polled, history)?);
     cluster.editions().enforce()?;
     let stage = async |shard| stage(cluster, backup, (history, shard), progress).await;
@@ -63,31 +66,30 @@ pub async fn restore(
             return Ok(Restore { history, at: Position::ZERO });
         }
         None => {
-            for_shards(cluster.shards(StoreKind::Archive), &stage).await?;
-            begin_log(cluster, backup, (history, date)).await?
+            let staged = for_shards(cluster.shards(StoreKind::Archive), &stage);
+            let (_, former) =
+                try_join(staged, former_log(cluster, backup, history, progress)).await?;
+            begin_log(cluster, backup, (history, former), progress).await?
         }
     };
     until_built(cluster, restore, stage, progress).await?;
     ensure!(
-        earlier.is_none() || latest(cluster).await?.position == restore.at,
+        earlier.is_none() || !has_writes_after(cluster, restore.at).await?,
         "this cluster is not empty: it was restored through position {} before, and has taken \
-         requests since, which are still in effect. To go back again, restore into a new one",
+         writes since, which are still in effect. To go back again, restore into a new one",
         history.through
     );
     Ok(restore)
 }
 
-/// Waits for a region that is open, and whose log has reached `date`.
-async fn until_open(cluster: &Arc<Cluster>, date: Option<Date>) -> Result<ClusterStatus> {
+async fn until_open(cluster: &Arc<Cluster>) -> Result<ClusterStatus> {
     let is_open = |polled: &ClusterStatus| {
         let gateway = polled.newest_gateway().map(|(_, gateway)| gateway);
-        gateway.is_some_and(|it| {
-            it.health == RegionHealth::Open && it.date >= date.or(Some(Date::ZERO))
-        })
+        gateway.is_some_and(|it| it.health == RegionHealth::Open && it.date.is_some())
     };
-    let polled = wait_for(cluster, OPEN_TIMEOUT, is_open).await;
-    polled
-        .context("the cluster must be founded and running, with clocks that are past the backup's")
+    wait_for(cluster, OPEN_TIMEOUT, is_open)
+        .await
+        .context("the cluster must be founded and running")
 }
 
 async fn until_built(
@@ -138,20 +140,72 @@ fn logged(polled: &ClusterStatus, history: RestoredHistory) -> Result<Option<Res
     Ok(restore)
 }
 
+/// `None` if the cluster's edition has no place for it.
+async fn former_log(
+    cluster: &Cluster,
+    backup: &Arc<Backup>,
+    history: RestoredHistory,
+    progress: Progress<'_>,
+) -> Result<Option<FormerLog>> {
+    if cluster.editions().written < Edition::SECOND {
+        progress(RestoreProgress::Note(
+            "warning: this cluster writes edition 1, so it will know neither the old request ids nor \
+             the positions that the old log lost. Run `meridian upgrade finish` before a restore"
+                .into(),
+        ));
+        return Ok(None);
+    }
+    let backup = Arc::clone(backup);
+    spawn_blocking(move || backup.former_log(history.through)).await?.map(Some)
+}
+
 async fn begin_log(
     cluster: &Arc<Cluster>,
     backup: &Backup,
-    (history, date): (RestoredHistory, Option<Date>),
+    (history, former): (RestoredHistory, Option<FormerLog>),
+    progress: Progress<'_>,
 ) -> Result<Restore> {
-    let polled = until_open(cluster, date).await?;
+    let polled = until_open(cluster).await?;
     if let Some(restore) = logged(&polled, history)? {
         return Ok(restore);
     }
     let (gateway, status) = polled.newest_gateway().expect("one is open");
-    let restore = Restore::new(history, backup.last_known(), status.date.expect("it has a date"));
-    let (server, body) = (host_of(cluster, gateway)?, json!({"recipe": restore.recipe()}));
+    let (now, date) = (status.date.expect("it has a date"), backup.date_of(history.through)?);
+    let (restore, date) = (Restore::new(history, backup.last_known(), now), date.unwrap_or(now));
+    if date > now || restore.is_ahead_of(now) {
+        skip_to(cluster, date, restore.at).await?;
+    }
+    if date > now + NOTICEABLE_LEAD {
+        progress(RestoreProgress::Note(format!(
+            "warning: the history ends at {date}, and this cluster's clocks say {now}. New entries \
+             will have that time until the clocks have passed it"
+        )));
+    }
+    let recipe = former.map_or_else(|| restore.recipe(), |former| former.recipe(restore));
+    let (server, body) = (host_of(cluster, gateway)?, json!({"recipe": recipe}));
     let logged = http::post::<IgnoredAny>(server, "/v1/import", &body, REQUEST_TIMEOUT).await;
     logged.map(|_| restore).context("the restore may not have been logged: run this again")
+}
+
+/// Neither times nor timelines may run backwards from the history to the new log, whichever cluster's
+/// clocks are wrong. Only the merger's leader obeys, and that may change.
+async fn skip_to(cluster: &Arc<Cluster>, date: Date, position: Position) -> Result<()> {
+    let (began, order) = (Instant::now(), AdminCommand::SkipTo(date, position));
+    loop {
+        let polled = ClusterStatus::take(cluster).await;
+        if let Some(leader) = polled.merger_leader() {
+            // A node of release 0.2.0 refuses this, and its clock may yet reach the date.
+            _ = send_command(cluster, leader, order).await;
+            if polled.newest_gateway().is_some_and(|(_, gateway)| gateway.date >= Some(date)) {
+                return Ok(());
+            }
+        }
+        ensure!(
+            began.elapsed() < OPEN_TIMEOUT,
+            "the history ends at {date}: upgrade the cluster, or set its clocks past that"
+        );
+        tokio::time::sleep(POLL).await;
+    }
 }
 
 /// Sends a shard's history to all of its copies. One is enough, since it can seed the others.

@@ -3,7 +3,7 @@
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, ensure};
 use indicatif::HumanBytes;
 use meridian_admin::RestoreProgress;
 use meridian_model::{Cluster, Date, Position, Restore, RestoredHistory};
@@ -59,6 +59,13 @@ pub(crate) fn run(context: &GlobalArgs, args: RestoreArgs) -> Result<Exit> {
 }
 
 fn fill(cluster: &Arc<Cluster>, backup: &Arc<Backup>, history: RestoredHistory) -> Result<Restore> {
+    for name in
+        backup.summary.attributes.transactional.difference(&cluster.attributes().transactional)
+    {
+        output::note(format_args!(
+            "warning: {name:?} was transactional, and is not in this cluster"
+        ));
+    }
     let bar = byte_counter("sending");
     bar.set_message(format!("sending up to {}", HumanBytes(backup.bytes())));
     let progress = |step| match step {
@@ -86,6 +93,12 @@ fn fill_folder(
     let (backup, mut restored) = (Arc::clone(backup), None);
     let outcome = &mut restored;
     start::run_briefly(dir, (requested, inherited), |cluster| async move {
+        ensure!(
+            has_attributes || *cluster.attributes() == backup.summary.attributes,
+            "{} holds a cluster that has other attributes than the backup, so nothing was changed: \
+             restore into a new folder",
+            dir.display()
+        );
         *outcome =
             Some(tokio::task::spawn_blocking(move || fill(&cluster, &backup, history)).await??);
         Ok(())

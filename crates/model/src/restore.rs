@@ -5,6 +5,7 @@
 
 use serde::{Deserialize, Serialize};
 
+use crate::former_log::SEPARATOR;
 use crate::{Date, Position, Timeline};
 
 const PREFIX: &str = "restore:";
@@ -28,8 +29,12 @@ impl Restore {
     /// It comes after `last_known`, and after any position that the old log can have used by `now`.
     /// So no position that a client has from there can come to mean something else.
     pub fn new(history: RestoredHistory, last_known: Position, now: Date) -> Self {
-        let last = history.through.max(last_known).max(Timeline::floor_at(now));
-        Self { history, at: last.next() }
+        Self { history, at: Timeline::floor_past(history.through.max(last_known), now).next() }
+    }
+
+    /// Whether a timeline that began at `now` would begin before it.
+    pub fn is_ahead_of(self, now: Date) -> bool {
+        self.at > Timeline::floor_at(now).next()
     }
 
     pub fn recipe(self) -> String {
@@ -39,7 +44,8 @@ impl Restore {
 
     /// `None` for any other import's recipe.
     pub fn of_recipe(recipe: &str) -> Option<Self> {
-        let mut numbers = recipe.strip_prefix(PREFIX)?.splitn(3, ',').map(|it| it.parse().ok());
+        let numbers = recipe.strip_prefix(PREFIX)?.split(SEPARATOR).next()?;
+        let mut numbers = numbers.splitn(3, ',').map(|it| it.parse().ok());
         let (source, through, at) = (numbers.next()??, numbers.next()??, numbers.next()??);
         let (through, at) = (Position(through), Position(at));
         (Position::ZERO < through && through < at && at <= Timeline::LAST_TIMED_POSITION)
@@ -67,7 +73,7 @@ mod tests {
         assert!(restore.at > old.floor() + 4_000_000);
         assert_eq!(Restore::of_recipe(&restore.recipe()), Some(restore));
         let with_no_clock = Restore::new(history, old.floor() + 20, Date::ZERO);
-        assert_eq!(with_no_clock.at, old.floor() + 21);
+        assert!(with_no_clock.at > old.floor() + 4_000_000_000);
     }
 
     #[test]

@@ -31,6 +31,8 @@ const LAST_DATED_TICK: u64 = 1 << (TICK_BITS - 1);
 const LAST_TIMED_TICK: u64 = (1 << TICK_BITS) / 16 * 15;
 /// So a date that jumps to and fro uses up only about this much each time.
 const LONGEST_STEP: Duration = Duration::from_secs(30 * 24 * 3_600);
+/// The ticks to skip where the date says nothing of how far a log has gone: about an hour's.
+const UNDATED_STEP: u64 = 1 << DRAWN_BITS;
 /// Right clocks differ by less.
 const SKEW: Duration = Duration::from_secs(60);
 
@@ -40,11 +42,27 @@ const SKEW: Duration = Duration::from_secs(60);
 pub struct Timeline(pub u64);
 
 impl Timeline {
+    /// A fold has fewer transactions than this. A leap is longer, unless its timeline lasted under 8 ms.
+    pub const SHORTEST_GAP: u64 = 8 * TICK_POSITIONS;
     pub(crate) const LAST_TIMED_POSITION: Position = Position(LAST_TIMED_TICK * TICK_POSITIONS);
 
     /// The floor of a timeline that begins at `now`, in a log whose dates have all been right.
     pub(crate) fn floor_at(now: Date) -> Position {
         Position(Self::tick_at(now) * TICK_POSITIONS)
+    }
+
+    /// A floor past the positions of another log, which had reached `last` and may have gone on until `now`.
+    pub(crate) fn floor_past(last: Position, now: Date) -> Position {
+        let (reached, dated) = (last.0.div_ceil(TICK_POSITIONS), Self::tick_at(now));
+        let is_dated = dated > reached + Self::SHORTEST_GAP / TICK_POSITIONS;
+        Position(if is_dated { dated } else { reached + UNDATED_STEP } * TICK_POSITIONS)
+    }
+
+    /// A timeline from which to go on, so that the next one begins after `position`.
+    #[must_use]
+    pub fn reaching(self, position: Position) -> Self {
+        let tick = position.0.div_ceil(TICK_POSITIONS).min(LAST_TIMED_TICK);
+        self.max(Self(DATED | (tick << DRAWN_BITS)))
     }
 
     /// The last position before this one that can be a timeline's floor.

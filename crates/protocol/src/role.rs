@@ -4,7 +4,9 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use meridian_model::cluster::Amendment;
-use meridian_model::{Cluster, Date, Epoch, FoldNumber, Index, Instant, Lane, LogId, Origin, Peer};
+use meridian_model::{
+    Cluster, Date, Epoch, FoldNumber, Index, Instant, Lane, LogId, Origin, Peer, Position,
+};
 use serde::{Deserialize, Serialize};
 
 use crate::Message;
@@ -110,6 +112,9 @@ pub enum AdminCommand {
     /// The replica in this lane of its group is being moved, or its machine has refused a connection.
     /// This is only a hint, and is repeated for as long as it holds.
     HasStopped(Lane),
+    /// If the log is empty, the merger's leader moves its time up to this date, and its timeline past
+    /// this position. A restored history that ends there can then begin it.
+    SkipTo(Date, Position),
 }
 
 #[derive(Debug)]

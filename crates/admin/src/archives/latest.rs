@@ -12,7 +12,7 @@ use serde::Deserialize;
 use serde_json::{Value, json};
 
 use super::host_of;
-use crate::http::{self, HttpEndpoint};
+use crate::http::{self, Download, HttpEndpoint};
 
 /// Enough for an election, or for a node that has just started.
 const PATIENCE: Duration = Duration::from_secs(20);
@@ -59,6 +59,35 @@ pub(crate) async fn first_lost(
         Ok(None)
     };
     through_any_gateway(cluster, find).await
+}
+
+/// Whether anything has committed after this position. An entry may have no effect, as a resend has none.
+/// If the stream has dropped the entries since, they count.
+pub(crate) async fn has_writes_after(cluster: &Cluster, after: Position) -> Result<bool> {
+    let watch = async |gateway: HttpEndpoint<'_>| {
+        let end = end_of_log(cluster, gateway).await?.position;
+        if end <= after {
+            return Ok(false);
+        }
+        let path = format!("/v1/watch?after={after}");
+        let (mut events, mut text) =
+            (Download::begin(gateway, &path, None, PATIENCE).await?, Vec::new());
+        loop {
+            text.extend_from_slice(&events.more().await?);
+            let lines =
+                text.split_inclusive(|byte| *byte == b'\n').filter(|it| it.ends_with(b"\n"));
+            for data in lines.filter_map(|line| line.strip_prefix(b"data:")) {
+                let event: Value = serde_json::from_slice(data)?;
+                if event.get("writes").is_some() || event["error"]["code"] == "too_old" {
+                    return Ok(true);
+                } else if event["position"].as_u64() >= Some(end.0) {
+                    return Ok(false);
+                }
+            }
+        }
+    };
+    let found = through_any_gateway(cluster, watch).await;
+    found.context("cannot tell whether the cluster has taken writes since it was restored")
 }
 
 async fn through_any_gateway<T>(

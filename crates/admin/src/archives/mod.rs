@@ -4,7 +4,7 @@ mod latest;
 
 use anyhow::{Context, Result};
 use futures_util::{StreamExt, TryStreamExt, stream};
-pub(crate) use latest::{first_lost, latest};
+pub(crate) use latest::{first_lost, has_writes_after, latest};
 use meridian_model::{Cluster, Peer, Shard, StoreKind};
 use meridian_protocol::status::{GatewayStatus, Status, StoreStatus};
 

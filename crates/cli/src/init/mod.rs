@@ -11,7 +11,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::{Context as _, Result, ensure};
-use meridian_admin::{ClusterStatus, bootstrap, new_cluster_id, wait_for};
+use meridian_admin::{found, new_cluster_id};
 use meridian_api::trust::{Authority, Secrets};
 use meridian_model::Cluster;
 use meridian_model::cluster::ClusterFile;
@@ -56,9 +56,9 @@ pub(crate) async fn run(context: &GlobalArgs, args: InitArgs) -> Result<Exit> {
     if args.found {
         let cluster = Arc::new(context.load_cluster()?);
         require_well_spelled(cluster.attributes())?;
-        bootstrap(&wait_for(&cluster, TIMEOUT, ClusterStatus::is_complete).await?).await?;
-        wait_for(&cluster, TIMEOUT, ClusterStatus::is_healthy).await?;
-        context.print(&json!({"founded": true}), "The cluster is bootstrapped, and ready.");
+        let left = found(&cluster, TIMEOUT).await?;
+        let text = warned("The cluster is bootstrapped, and ready.".into(), &left);
+        context.print(&json!({"founded": true}), &text);
     } else if args.size {
         let (input, regions) = args.load.plan_input()?;
         let plan = plan_for_size(new_cluster_id(), &input, &regions, args.machines.usual_size())?;

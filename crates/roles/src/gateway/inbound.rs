@@ -107,6 +107,7 @@ impl Gateway {
                     self.on_reply(now, id, Ok(Logged::Passed(block)));
                 }
             }
+            (Peer::Hub { .. }, Message::FormerLog(of, log)) => self.on_former_log(of, log),
             (Peer::Hub { .. }, Message::LastBlock(block)) => self.on_sealed(block),
             (Peer::Hub { .. }, Message::Refused(ids, denial)) => {
                 ids.into_iter().for_each(|id| self.on_reply(now, id, Err(denial)));

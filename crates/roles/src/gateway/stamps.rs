@@ -5,7 +5,7 @@
 
 use std::time::Duration;
 
-use meridian_model::api::{Call, Error, Reply, in_another_region};
+use meridian_model::api::{Call, Error, IdempotencyKey, Reply, in_another_region};
 use meridian_model::{Instant, LogId, Position, Stamp};
 use meridian_protocol::planted::Bug;
 
@@ -13,6 +13,14 @@ use super::{Gateway, Task, unavailable};
 
 /// Another gateway's stamp can be ahead of this one's by an idle fold, and a trip abroad.
 const AHEAD_FOR: Duration = Duration::from_secs(1);
+
+impl Task {
+    /// Those that its caller has given.
+    pub(super) fn keys(&self) -> impl Iterator<Item = &IdempotencyKey> {
+        let only = self.call.idempotency_key().filter(|_| self.call.ack().is_none());
+        self.call.plain_writes().filter_map(|(key, ..)| key).chain(only)
+    }
+}
 
 impl Gateway {
     /// `None` until a hub has said how far the region's log has come.
@@ -24,9 +32,7 @@ impl Gateway {
 
     /// Returns whether the task must wait for the gateway to hear of what its stamps say.
     pub(super) fn await_stamp(&mut self, now: Instant, task: &Task) -> Result<bool, Error> {
-        let only = task.call.idempotency_key().filter(|_| task.call.ack().is_none());
-        let keys = task.call.plain_writes().filter_map(|(key, ..)| key).chain(only);
-        let mut stamps = keys.filter_map(|key| key.stamp);
+        let mut stamps = task.keys().filter_map(|key| key.stamp);
         stamps.try_fold(false, |waits, stamp| Ok(self.is_early(now, task, stamp)? || waits))
     }
 

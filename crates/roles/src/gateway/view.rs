@@ -15,6 +15,7 @@ use meridian_protocol::{
 };
 
 use super::branch::{self, Branch};
+use super::former_log::FormerLogFetch;
 use super::{RETRY_HINT, unavailable};
 
 /// A region that is cut off or behind tells callers to wait for this part of the time that it has been
@@ -47,6 +48,7 @@ pub(super) struct RegionState {
     /// The furthest that any certifier has come, and when its log time was first heard.
     progress: (CertifierProgress, Instant),
     pub(super) branch: Branch,
+    pub(super) former_log: FormerLogFetch,
     /// The head before each recent update, and when that update came.
     trail: VecDeque<(Instant, Position)>,
     /// The latest position given to any caller.
@@ -72,6 +74,7 @@ impl RegionState {
             home: Origin::first(home),
             progress: Default::default(),
             branch: Branch::default(),
+            former_log: FormerLogFetch::Due(Instant::ZERO),
             trail: VecDeque::new(),
             acked: Position::ZERO,
             health: RegionHealth::Starting,
@@ -103,7 +106,8 @@ impl RegionState {
     /// Refuses a position that the log has skipped. Returns whether it is known not to have.
     pub(super) fn has_position(&self, position: Position) -> Result<bool, Error> {
         if let Some(Restore { history, at }) = self.restore().filter(|it| position <= it.at) {
-            let exists = position <= history.through || position == at;
+            let is_skipped = self.former_log.get().is_some_and(|log| log.has_skipped(position));
+            let exists = (position <= history.through && !is_skipped) || position == at;
             return if exists { Ok(true) } else { Err(branch::skipped(position)) };
         }
         let is_before_tip = Position::ZERO < position && position < self.branch.tip().position;
@@ -142,6 +146,11 @@ impl RegionState {
     /// Whether no hub is known to be in better health than this one.
     pub(super) fn is_among_healthiest(&self, lane: Lane) -> bool {
         self.hubs[lane.index()].as_ref().is_none_or(|report| report.health <= self.health)
+    }
+
+    /// Whether any certifier has said how far it has come.
+    pub(super) fn has_progress(&self) -> bool {
+        !self.progress.0.folded.is_empty()
     }
 
     pub(super) fn has_heard_a_hub(&self) -> bool {
@@ -287,7 +296,7 @@ impl RegionState {
         let best = if self.has_diverged() { RegionHealth::Diverged } else { best };
         self.round_trip = round_trip;
         self.has_snapshot &= !self.has_diverged();
-        self.has_snapshot |= best < RegionHealth::Starting && !self.progress.0.folded.is_empty();
+        self.has_snapshot |= best < RegionHealth::Starting && self.has_progress();
         let is_absent = matches!(best, RegionHealth::CutOff | RegionHealth::Behind);
         self.absent_since = is_absent.then(|| self.absent_since.unwrap_or(now));
         let absence = now - self.absent_since.unwrap_or(now);

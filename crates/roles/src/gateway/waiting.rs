@@ -35,7 +35,10 @@ impl Gateway {
         {
             task.stage = TaskStage::Waiting(Freshness::Known);
         }
-        if self.await_branch(now, task, at)? || self.await_stamp(now, task)? {
+        if self.await_former_log(task)?
+            || self.await_branch(now, task, at)?
+            || self.await_stamp(now, task)?
+        {
             return Ok(None);
         }
         let TaskStage::Waiting(freshness) = task.stage else { unreachable!("it has started") };

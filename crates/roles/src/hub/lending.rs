@@ -28,6 +28,7 @@ const MOST_HELD_BUDGET: u64 = 4 << 20;
 /// Something for the stage that takes next to no work.
 pub(super) enum StageNote {
     Subscribe(u16, HistoryLength),
+    AskFormerLog(u16),
     TurnRequests(u16, Vec<TurnRequest>),
     /// A proposal that may be a resend.
     Proposed(ReplyTo, IdempotencyKey),
@@ -47,6 +48,7 @@ impl VerdictStage {
     fn note(&mut self, now: Instant, note: StageNote) {
         match note {
             StageNote::Subscribe(gateway, known) => self.subscribers.renew(now, gateway, known),
+            StageNote::AskFormerLog(gateway) => self.subscribers.want_former_log(gateway),
             StageNote::TurnRequests(gateway, requests) => {
                 for request in requests {
                     self.turns.request_turn(now, gateway, request, &self.core);

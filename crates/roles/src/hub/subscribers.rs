@@ -34,6 +34,7 @@ struct GatewaySubscription {
     known: HistoryLength,
     /// It has just subscribed again, so any new position is sent without waiting for the beat.
     has_asked: bool,
+    wants_former_log: bool,
     verdicts: Vec<(CorrelationId, Result<Outcome, DenialReason>)>,
     last_verdict: Option<Instant>,
     last_sent: (Watermark, Instant),
@@ -101,6 +102,10 @@ impl GatewaySubscriptions {
         (subscriber.heard, subscriber.known, subscriber.has_asked) = (now, known, true);
     }
 
+    pub(super) fn want_former_log(&mut self, gateway: u16) {
+        self.gateways.entry(gateway).and_modify(|subscriber| subscriber.wants_former_log = true);
+    }
+
     pub(super) fn learn(&mut self, verdicts: Vec<FlatVerdict>) {
         for FlatVerdict { origin, caller, result, .. } in verdicts {
             if origin == self.region
@@ -150,6 +155,11 @@ impl GatewaySubscriptions {
         let Self { beat, lane, lanes, .. } = *self;
         for (number, subscriber) in &mut self.gateways {
             let gateway = Peer::Gateway { region: self.region, number: *number };
+            if std::mem::take(&mut subscriber.wants_former_log)
+                && let Some(restore) = core.restored()
+            {
+                effects.send(gateway, Message::FormerLog(restore, core.former_log()));
+            }
             let is_due = has_changed || now >= subscriber.next_metadata;
             let (last_sent, sent_at) = subscriber.last_sent;
             // A gateway takes no store's word for a timeline that it has not heard of.

@@ -12,9 +12,6 @@ use meridian_model::{Position, Timeline};
 
 use super::Backup;
 
-/// A fold has fewer transactions than this. A leap is longer, unless its timeline lasted under 8 ms.
-const SHORTEST_GAP: u64 = 1 << 15;
-
 /// The last position that is known to be in use, for each tick's floor.
 #[derive(Default)]
 struct UsedTicks(BTreeMap<Position, Position>);
@@ -35,7 +32,7 @@ impl Backup {
         let (mut long_folds, mut after) = (Vec::new(), start);
         self.visit_marks(through, |marks| {
             for (_, last) in marks {
-                if last > after + SHORTEST_GAP {
+                if last > after + Timeline::SHORTEST_GAP {
                     long_folds.push((after, last, UsedTicks::default()));
                 }
                 after = after.max(last);
@@ -61,7 +58,7 @@ impl Backup {
         for (mut after, last, mut used) in long_folds {
             used.note(last);
             for (floor, last) in used.0 {
-                gaps.extend((floor > after + SHORTEST_GAP).then(|| after.next()..floor));
+                gaps.extend((floor > after + Timeline::SHORTEST_GAP).then(|| after.next()..floor));
                 after = last;
             }
         }

@@ -10,6 +10,7 @@
 //! the last complete backup intact, and the next goes on from the last whole object.
 
 mod gaps;
+mod ids;
 mod location;
 mod regroup;
 mod resharded;

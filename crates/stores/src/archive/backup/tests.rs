@@ -278,3 +278,40 @@ fn a_backup_that_mixes_two_histories_restores_only_the_first() {
     assert!(backup.check(drop).is_err());
     assert_eq!([2_040, 2_041].map(|it| backup.history(Position(it)).is_ok()), [true, false]);
 }
+
+/// Gives the shard at `to` the donor's chunks, but for the last few.
+fn pull(donor: &dyn Store, to: &Location, left_out: usize) -> crate::Result<()> {
+    let shard = ShardWriter::open(to, &spec(0, 1))?;
+    let mut checkpoint = donor.checkpoint_after(shard.saved().position)?.unwrap();
+    let mut chunks = vec![checkpoint.next_chunk()?];
+    while !chunks.last().unwrap().last {
+        chunks.push(checkpoint.next_chunk()?);
+    }
+    chunks[..chunks.len() - left_out].iter().try_for_each(|chunk| shard.take(chunk))
+}
+
+#[test]
+fn a_cluster_that_was_put_back_and_lost_only_empty_folds_extends_its_backup() {
+    let [backup, cluster] = [(); 2].map(|()| tempfile::tempdir().unwrap());
+    let [shard, donor] = [&backup, &cluster].map(|it| write_backup(it.path(), 1, 3).remove(0));
+    let end = shard.saved().position;
+    let empty = FeedBatch { after: end, through: end, ..FeedBatch::default() };
+    shard.apply(FoldNumber(4), &vec![empty; 9]).unwrap();
+    shard.save().unwrap();
+    extend(&*donor, 4..=4, Buckets::ALL);
+    pull(&*donor, &Location::Folder(backup.path().into()).shard(0), 0).unwrap();
+    assert_eq!(open(backup.path()).unwrap().last_known(), Position(4_040));
+}
+
+#[test]
+#[should_panic(expected = "the base starts over")]
+fn a_first_backup_goes_on_from_the_middle_of_a_trimmed_base() {
+    let folder = tempfile::tempdir().unwrap();
+    let [from, to] = [0, 1].map(|nth| Location::Folder(folder.path().into()).shard(nth));
+    let end = write_backup(folder.path(), 1, 9)[0].saved().position;
+    let donor = from.open_archive(&spec(0, 1)).unwrap();
+    Arc::make_mut(&mut crate::lock(&donor.live).saved).forgotten.through = end;
+    pull(&donor, &to, 2).unwrap();
+    let kept = ShardWriter::open(&to, &spec(0, 1)).unwrap().saved().position;
+    assert!(kept > Position::ZERO, "the base starts over");
+}

@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 
-use meridian_model::{LogPoint, Position};
+use meridian_model::{FoldNumber, LogPoint, Position};
 use meridian_protocol::records::Watermark;
 
 use super::Location;
@@ -63,6 +63,12 @@ impl ShardWriter {
 
     /// Takes the next chunk of a donor's checkpoint.
     pub fn take(&self, chunk: &Chunk) -> Result<()> {
-        self.0.restore(chunk)
+        self.0.restore(chunk)?;
+        // A cluster that is put back uses folds' numbers again, even if it has lost no write.
+        if let Some(incoming) = lock(&self.0.writer).incoming.as_mut().filter(|_| chunk.number == 0)
+        {
+            incoming.catalog.mark.fold = FoldNumber::ZERO;
+        }
+        Ok(())
     }
 }

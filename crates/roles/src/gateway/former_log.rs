@@ -1,0 +1,76 @@
+//! Holds a restored cluster to the log that it was restored from.
+//!
+//! **No position that was skipped or lost there is answered, and no id that took effect there runs again.**
+//! A gateway fetches the [`FormerLog`] from a hub when it hears of the restore, and calls wait for that.
+
+use std::time::Duration;
+
+use meridian_model::api::{Code, Error};
+use meridian_model::{Edition, FormerLog, Instant, Position, Restore};
+use meridian_protocol::{Effect, Message, SendTo};
+
+use super::{Gateway, Task};
+use crate::hubs_of;
+
+/// The answer may be as large as a request.
+const ASK_AGAIN: Duration = Duration::from_secs(1);
+
+pub(super) enum FormerLogFetch {
+    Due(Instant),
+    Done(FormerLog),
+}
+
+impl FormerLogFetch {
+    pub(super) fn get(&self) -> Option<&FormerLog> {
+        match self {
+            Self::Due(_) => None,
+            Self::Done(log) => Some(log),
+        }
+    }
+}
+
+impl Gateway {
+    fn lacks_former_log(&self) -> bool {
+        self.view.restore().is_some()
+            && self.view.former_log.get().is_none()
+            && self.cluster.editions().written >= Edition::SECOND
+    }
+
+    pub(super) fn fetch_former_log(&mut self, now: Instant, effects: &mut Vec<Effect>) {
+        if self.lacks_former_log()
+            && matches!(self.view.former_log, FormerLogFetch::Due(at) if at <= now)
+        {
+            self.view.former_log = FormerLogFetch::Due(now + ASK_AGAIN);
+            hubs_of(&self.cluster, self.me.region())
+                .for_each(|hub| effects.send(hub, Message::AskFormerLog));
+        }
+    }
+
+    pub(super) fn on_former_log(&mut self, restore: Restore, log: FormerLog) {
+        if self.view.restore() == Some(restore) {
+            (self.view.former_log, self.has_update) = (FormerLogFetch::Done(log), true);
+        }
+    }
+
+    /// Refuses an id that may have run there. Returns whether the task must wait to know.
+    pub(super) fn await_former_log(&self, task: &Task) -> Result<bool, Error> {
+        // Any other id's stamp says which log it is for.
+        let keys = task.keys().filter(|key| key.stamp.is_none_or(|stamp| stamp.log.is_none()));
+        let mut ids = keys.map(|key| &key.id);
+        match self.view.former_log.get() {
+            Some(log) if ids.any(|id| log.may_have_run(id)) => Err(may_have_run()),
+            Some(_) => Ok(false),
+            // A write with a regional ack comes this far before any hub has said how the log began.
+            None => {
+                Ok(self.lacks_former_log() || (!self.view.has_progress() && ids.next().is_some()))
+            }
+        }
+    }
+}
+
+/// No watch can start at position 0 here, so no client concludes from the stream that it had no effect.
+fn may_have_run() -> Error {
+    let why = "this id's client had reached that sequence before the cluster was restored from a \
+               backup; settle the request by its entity's history, and give a new one a higher sequence";
+    Error { look_after: Some(Position::ZERO), ..Error::new(Code::TooOld, why) }
+}
