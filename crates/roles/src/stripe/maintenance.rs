@@ -6,14 +6,13 @@
 use std::collections::{BTreeMap, VecDeque};
 
 use bytes::Bytes;
-use meridian_model::{BatchNumber, FoldNumber, Instant, LogHistory, Peer, Region, codec};
-use meridian_protocol::planted::Bug;
+use meridian_model::{BatchNumber, FoldNumber, Instant, LogHistory, Region, codec};
 use meridian_protocol::records::{self, BatchRun, CommitBatch, Watermark};
 use meridian_protocol::{DiskPressure, Effect, Message, SendTo};
 use meridian_replication::{CommittedTape, DiskQueue, Tape};
 use serde::{Deserialize, Serialize};
 
-use super::{StripeReplica, stores};
+use super::StripeReplica;
 use crate::{LogRole, RoleBudget, hubs_of, neighbours};
 
 /// Past this many, every other trim point is dropped.
@@ -225,7 +224,7 @@ impl StripeReplica {
         for hub in hubs_of(&self.cluster, self.me.region()) {
             effects.send(hub, Message::Saved(saved));
         }
-        let stored_twice = self.stored_twice();
+        let stored_twice = self.saves.stored_twice(&self.cluster, self.stripe);
         for neighbour in neighbours(&self.cluster, self.me) {
             effects.send(neighbour, Message::Trimmable(stored_twice));
         }
@@ -275,24 +274,6 @@ impl StripeReplica {
             let reach = self.dedup_snapshot_reach(region).filter(|reach| *reach >= base);
             self.trim_points.forget_runs(region, reach.unwrap_or(fed), self.budget.last_runs);
         }
-    }
-
-    /// How far every shard of every store is saved in two regions (or in the only one). The log
-    /// after that is a last safe copy, and is never trimmed.
-    fn stored_twice(&self) -> FoldNumber {
-        let regions = self.cluster.regions().len();
-        let mut shards = BTreeMap::new();
-        for store in stores(&self.cluster, self.stripe).filter(|it| self.cluster.is_serving(*it)) {
-            let Peer::Store { region, kind, shard, .. } = store else { continue };
-            let best =
-                shards.entry((kind, shard)).or_insert_with(|| vec![FoldNumber::ZERO; regions]);
-            best[region.index()] = best[region.index()].max(self.saves.of(store));
-        }
-        let second_best = |mut by_region: Vec<FoldNumber>| {
-            by_region.sort_unstable();
-            by_region[regions.saturating_sub(if Bug::TrimStoredOnce.is_planted() { 1 } else { 2 })]
-        };
-        shards.into_values().map(second_best).min().unwrap_or_default()
     }
 
     fn trim(&mut self, TrimPoint { fold, batches }: TrimPoint) {
