@@ -50,6 +50,7 @@ type sentWrite struct {
 
 type sentBody struct {
 	sentWrite
+	Bookmark          string
 	Pipelined         bool
 	Writes            []sentWrite
 	Reads, Conditions json.RawMessage
@@ -142,6 +143,27 @@ func TestOfManyWritesOnlyTheOpenAreResentAndOnlyTheStaleRestamped(t *testing.T) 
 	expect(t, written, []Written{{5, nil}, {6, nil}, {0, &Error{Code: ErrForbidden}}, {7, nil}})
 	expect(t, sent()[1].Writes[:2], sent()[0].Writes[1:3])
 	expect(t, sent()[1].Writes[2].ID.Stamp, "s1")
+}
+
+func TestAWriteWithARegionalAckCanBeSentAgain(t *testing.T) {
+	acked := scriptedAnswer{200, `"position": null`}
+	client, sent := scripted(t, acked, acked, acked)
+	request := client.PrepareWrite(Entity("e").Set("a", 1), Regional)
+	must(request.Send(t.Context()))
+	must(0, client.WriteRegional(t.Context(), Entity("f").Set("a", 1)))
+	client.ForgetBookmark()
+	must(request.Send(t.Context()))
+	expect(t, len(sent()), 3)
+	expect(t, sent()[2].Bookmark, "")
+	expect(t, sent()[1].ID.SettledBelow, 1)
+	expect(t, sent()[2].ID, sent()[0].ID)
+}
+
+func TestALabelThatBeginsWithItsHolderIsFoundInTheStream(t *testing.T) {
+	sent := call{client: &Client{name: "depots:7"}, holder: "depots"}
+	for name, isOurs := range map[string]bool{"depots:7": true, "depots:depots:7": true, "7": false} {
+		expect(t, sent.isFrom(name), isOurs)
+	}
 }
 
 func TestAFailureOnAPendingValueIsNotBelieved(t *testing.T) {

@@ -36,8 +36,7 @@ func (r *Request[T]) FindInStream(ctx context.Context) ([]Position, error) {
 		if err != nil {
 			return nil, err
 		}
-		// Any other holder sees the sender's name before the client's.
-		if entry, is := event.(Entry); is && strings.TrimPrefix(entry.ID.Client, sent.holder+":") == sent.client.name {
+		if entry, is := event.(Entry); is && sent.isFrom(entry.ID.Client) {
 			if at := entry.ID.Sequence - sent.first; at < uint64(len(positions)) {
 				positions[at] = entry.Position
 			}
@@ -47,6 +46,12 @@ func (r *Request[T]) FindInStream(ctx context.Context) ([]Position, error) {
 		}
 	}
 	return positions, nil
+}
+
+// isFrom reports whether a name in the stream is that of the call's client. Any holder but the sender
+// sees the sender's name before it.
+func (c *call) isFrom(name string) bool {
+	return name == c.client.name || name == c.holder+":"+c.client.name
 }
 
 // filterFor passes the key of every part.

@@ -21,13 +21,17 @@ type Request[T any] struct {
 }
 
 // Send sends the request until it is answered or the context ends. After that answer it sends
-// nothing, and gives the same again.
+// nothing, and gives the same again. A [Regional] ack does not count: it can be lost with its region,
+// so its write is sent again, and still takes effect only once.
 func (r *Request[T]) Send(ctx context.Context) (T, error) {
 	var none T
+	r.call.reopenRegional()
 	wasInDoubt := r.call.isInDoubt()
 	switch err := r.call.failRest(r.call.deliver(ctx)); {
 	case err == nil:
-		r.call.release()
+		if !r.call.isRegional() {
+			r.call.release()
+		}
 		return r.result()
 	// A forgotten id says nothing of an earlier send, so the caller must first have heard of the doubt.
 	case r.call.isInDoubt() && !(wasInDoubt && err.Code == ErrTooOld && !r.call.mayYetRun()):
@@ -40,7 +44,7 @@ func (r *Request[T]) Send(ctx context.Context) (T, error) {
 // sendOnce is for a request that the caller gets only if its outcome is unknown.
 func (r *Request[T]) sendOnce(ctx context.Context) (T, error) {
 	result, err := r.Send(ctx)
-	if err != nil && !errors.Is(err, ErrUnknown) {
+	if !errors.Is(err, ErrUnknown) {
 		r.call.release()
 	}
 	return result, err
@@ -97,6 +101,23 @@ func (c *call) withIDs() *call {
 func (c *call) release() { c.client.sequences.release(c.first) }
 
 func (c *call) isPlainWrite() bool { return c.path == "write" || c.path == "writes" }
+
+func (c *call) isRegional() bool { return c.body["ack"] == Regional }
+
+// reopenRegional puts in doubt each write that has had a regional ack.
+func (c *call) reopenRegional() {
+	if !c.isRegional() {
+		return
+	}
+	// The anchor covers the ack, and is invalid if that was lost.
+	c.anchor = ""
+	wasAnswered := c.isAnswered
+	for _, it := range c.parts {
+		if (it.result == nil && wasAnswered) || (it.result != nil && it.result.Err == nil) {
+			it.result, it.mayHaveRun, c.isAnswered = nil, true, false
+		}
+	}
+}
 
 // open gives the parts that have no result yet.
 func (c *call) open() []*part {

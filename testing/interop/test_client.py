@@ -2,6 +2,7 @@
 
 import asyncio
 import contextlib
+import enum
 import inspect
 import random
 import sys
@@ -506,3 +507,12 @@ def test_threads_that_share_an_attempt_lose_and_repeat_no_write(demo, own):
         finally:
             sys.setswitchinterval(usual)
         assert client.read(keys).entities == {key: {"n": 3} for key in keys}
+
+
+@pytest.mark.parametrize("by", ["entity", "prefix"])
+def test_a_watch_goes_by_the_value_of_a_key_that_is_an_enum(demo, own, by):
+    key = enum.Enum("Keys", {"OWN": own}, type=str).OWN
+    with demo.client("east") as client:
+        position = client.write(update(key).set(n=1))
+        events = client.watch(after=position - 1, **{by: key})
+        assert isinstance(next(it for it in events if it.position >= position), Entry)

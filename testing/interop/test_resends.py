@@ -432,6 +432,26 @@ def test_a_reader_of_another_holder_finds_a_forgotten_write_under_its_holders_na
     assert search.positions == [9]
 
 
+def test_a_label_that_begins_with_its_holder_is_found_in_the_stream():
+    client = Client("https://unused:1", token=token("depots"), label="depots:7")
+    prepared = client.prepare_write(update("a").set(n=1))
+    stale = {"error": {"code": "too_old", "message": "", "look_after": 7}}
+    scripted(prepared, Broken("reset", True), Answer(410, json.dumps(stale).encode()))
+    search = StreamSearch(prepared)
+    search.take(Entry(9, "east", prepared.id, []))
+    assert search.positions == [9]
+
+
+def test_a_regional_ack_is_not_final_so_its_write_can_be_sent_again():
+    client = Client("unused:1")
+    prepared = client.prepare_write_many([update(it).set(n=1) for it in "ab"], regional=True)
+    scripted(prepared, results(None, "invalid"))
+    first = json.dumps(prepared._requests()[0])
+    assert client.prepare_write(update("c").set(n=1))._body["id"]["settled_below"] == 1
+    assert scripted(prepared, results(None))[0] == [1]
+    assert json.dumps(*prepared._body["writes"]) == first
+
+
 def test_a_write_with_an_id_must_name_its_region(demo, own):
     def post(node, call, body, **headers):
         url, body = f"{demo.url(node)}/v1/{call}", body | {"timeout_ms": 30_000}

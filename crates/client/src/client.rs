@@ -154,18 +154,21 @@ impl Client {
             }
             _ => None,
         };
-        let bookmark = match (self.anchor.as_ref().and_then(|it| lock(it).clone()), self.bookmark())
-        {
+        let bookmark = self.bookmark_to_send();
+        let mut prepared =
+            PreparedRequest::from(CallRequest { call, bookmark, timeout: self.timeout });
+        (prepared._guard, prepared.has_clients_bookmark) = (_guard, self.anchor.is_none());
+        prepared
+    }
+
+    fn bookmark_to_send(&self) -> Option<Bookmark> {
+        match (self.anchor.as_ref().and_then(|it| lock(it).clone()), self.bookmark()) {
             (Some(anchor), Some(mut own)) if own.can_join(&anchor) => {
                 own.join(&anchor);
                 Some(own)
             }
             (anchor, own) => anchor.or(own),
-        };
-        let mut prepared =
-            PreparedRequest::from(CallRequest { call, bookmark, timeout: self.timeout });
-        prepared._guard = _guard;
-        prepared
+        }
     }
 
     /// Fixes a prepared request's stamp before it is sent, and so a plain write's region. Call it
@@ -192,6 +195,9 @@ impl Client {
         let ClientShared { routes, hedger, process, .. } = &*self.shared;
         assert!(*process == std::process::id(), "this client was made before a fork");
         prepared.is_final = false;
+        if prepared.is_resend_with_bookmark_of(&self.shared.ids) {
+            prepared.request.bookmark = self.bookmark_to_send();
+        }
         let answer = match prepared.request.call {
             // Boxed, or every call's future would have room for it.
             Call::Writes { .. } => Box::pin(writes::deliver(routes, hedger, prepared)).await,

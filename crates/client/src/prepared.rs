@@ -32,6 +32,8 @@ pub struct PreparedRequest {
     unstamped_since: Option<SystemTime>,
     /// It is a plain write, or asks about one.
     pub(crate) stays_in_region: bool,
+    /// A resend has the bookmark that the client has by then.
+    pub(crate) has_clients_bookmark: bool,
     /// Its stamps are no longer chosen afresh for each send.
     pub(crate) keeps_stamps: bool,
     /// Where the first such send's id is remembered.
@@ -54,6 +56,7 @@ impl From<CallRequest> for PreparedRequest {
             is_final: false,
             look_after: None,
             unstamped_since: None,
+            has_clients_bookmark: false,
             keeps_stamps: false,
             scope: None,
             transfer_time: Duration::ZERO,
@@ -64,7 +67,7 @@ impl From<CallRequest> for PreparedRequest {
 }
 
 impl PreparedRequest {
-    /// The request, with the idempotency key and the bookmark that every send carries. The key
+    /// The request, with the idempotency key that every send carries. The key
     /// has a stamp once the request has been sent, or [stamped](crate::Client::stamp).
     pub fn request(&self) -> &CallRequest {
         &self.request
@@ -100,6 +103,12 @@ impl PreparedRequest {
     /// Whether the client made this id. One that its caller gave may be given again, with no stamp.
     pub(crate) fn owns(&self, id: &RequestId) -> bool {
         self._guard.as_ref().is_some_and(|guard| guard.covers(id))
+    }
+
+    /// The client may have had to forget the bookmark that the first send had.
+    pub(crate) fn is_resend_with_bookmark_of(&self, client: &Arc<IdAllocator>) -> bool {
+        let is_its_own = self._guard.as_ref().is_some_and(|it| Arc::ptr_eq(&it.ids, client));
+        self.sends > 0 && self.has_clients_bookmark && is_its_own
     }
 
     pub(crate) fn set_stamp(&mut self, stamp: Stamp) {
@@ -185,7 +194,7 @@ impl PreparedRequest {
     /// Sends this bookmark instead of the client's.
     #[must_use]
     pub fn with_bookmark(mut self, bookmark: Option<Bookmark>) -> Self {
-        self.request.bookmark = bookmark;
+        (self.request.bookmark, self.has_clients_bookmark) = (bookmark, false);
         self
     }
 }

@@ -575,3 +575,14 @@ async fn a_watch_leaves_a_gateway_whose_stores_never_answer_in_time() {
         () = refuse_at_deadlines => panic!("it keeps asking the same gateway"),
     }
 }
+
+#[tokio::test]
+async fn a_resend_goes_without_a_bookmark_that_the_client_has_forgotten() {
+    let (cluster, client) = start().await;
+    client.write_regional(update("e").set("n", 1)).await.unwrap();
+    let mut prepared = client.prepare(write());
+    client.send(&mut prepared).await.unwrap();
+    client.forget_bookmark();
+    client.send(&mut prepared).await.unwrap();
+    assert_eq!(cluster.state().calls.last().unwrap().1.bookmark, None);
+}

@@ -44,6 +44,7 @@ class StreamSearch:
     def take(self, event: Event) -> None:
         self._through = event.position
         if isinstance(event, Entry) and event.id:
-            id = event.id[0].removeprefix(self._scope), event.id[1]
+            name, sequence = event.id
+            id = event.id if event.id in self._found else (name.removeprefix(self._scope), sequence)
             if self._found.get(id, 0) is None:
                 self._found[id] = event.position

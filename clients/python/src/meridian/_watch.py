@@ -31,6 +31,8 @@ class Cursor:
         if snapshot and after is not None:
             raise ValueError("give at most one of `after` and `snapshot`")
         self._session, self._after, self._snapshot = session, after, snapshot
+        # A URL gets `str()` of each, which for a member of an enum is its name.
+        entity, prefix = (it if it is None else str.__str__(it) for it in (entity, prefix))
         self._filter = given(entity=entity, prefix=prefix, share=share and f"{share[0]}/{share[1]}")
         self._failover, self._failures = session.failover(), 0
         self._anchor = ""
