@@ -180,3 +180,30 @@ def test_the_longest_values_are_sorted_paged_and_scanned(tmp_path: Path) -> None
         assert [key for page in pages for key in page.items] == ["box/1", "box/2", "box/0"]
         assert cluster.run("search", "--sort=a", "--all")["entities"] == ["box/1", "box/2", "box/0"]
         assert [[*it] for it in cluster.run("scan", "--all")["entities"].values()] == [[*"ab"]] * 3
+
+
+def test_a_scans_token_fits_only_its_own_prefix_time_and_cluster(demo, own, tmp_path):
+    def scan(cluster, **body):
+        answer = httpx.post(f"{cluster.url()}/v1/scan", json=body | patient, timeout=PATIENCE)
+        return answer.json()["error"]["code"] if answer.is_error else answer.json()
+
+    def fill(client, n):
+        settled(client, lambda: client.write_if([], [update(key).set(n=n) for key in keys]))
+        return next(iter(client.history(keys[0]))).items[-1].time.isoformat()
+
+    keys, patient = [f"{own}a/{it}" for it in range(3)], {"limit": 1, "timeout_ms": 60_000}
+    with demo.client("east") as client:
+        before, after = fill(client, 1), fill(client, 2)
+    question = {"prefix": f"{own}a/", "at_time": before}
+    page = scan(demo, **question)["next_page"]
+    second = scan(demo, prefix=question["prefix"], page=page)
+    third = scan(demo, **question, page=second["next_page"])
+    assert third["entities"][keys[2]]["n"]["value"] == 1
+    for other in {"prefix": own}, {"at_time": after}:
+        assert scan(demo, **question | other, page=page) == "invalid"
+    with pytest.raises(AssertionError, match="another query"):
+        demo.run("scan", own, "--page", demo.run("scan", f"{own}a/", "--limit=1")["next_page"])
+    page = scan(demo, prefix=own)["next_page"]
+    with Cluster.alone(tmp_path) as later, later.client() as client:
+        fill(client, 3)
+        assert scan(later, prefix=own, page=page) == "invalid"

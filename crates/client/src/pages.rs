@@ -100,9 +100,8 @@ impl Client {
     /// page comes in parts, as the last item of a page and the first of the next.
     pub fn scan(&self, prefix: impl Into<Key>) -> Pages<(Key, EntityState)> {
         Pages::new(self, PagedQuery::Scan(prefix.into()), |reply| {
-            let next = ScanCursor::token_after(&reply);
             let Reply::Scan { position, entities, .. } = reply else { return None };
-            Some(Page { position, items: entities, next, count: None })
+            Some(Page { position, items: entities, next: None, count: None })
         })
     }
 
@@ -164,15 +163,20 @@ impl<T> Pages<T> {
             require_outside_transaction()?;
         }
         let (limit, page, at) = (self.limit, self.page.clone(), self.at);
+        let mut bookmark = self.client.bookmark();
         let call = match self.query.clone() {
             PagedQuery::Search(mut search) => {
                 search.count &= self.count.is_none();
                 Call::Search { search, limit, page, at }
             }
-            PagedQuery::Scan(prefix) => ScanCursor::call(prefix, limit, page, at)?,
+            PagedQuery::Scan(prefix) => ScanCursor::call(prefix, limit, page, at, &mut bookmark)?,
             PagedQuery::History(entity) => Call::History { entity, limit, page, at },
         };
-        let page = (self.unpack)(self.client.call(call).await?.reply).ok_or_else(wrong_reply)?;
+        let mut prepared = self.client.prepare(call).with_bookmark(bookmark);
+        let response = self.client.send(&mut prepared).await?;
+        let next_of_scan = ScanCursor::token_after(Some(&prepared.request.call), &response);
+        let mut page = (self.unpack)(response.reply).ok_or_else(wrong_reply)?;
+        page.next = page.next.or(next_of_scan);
         (self.page, self.finished) = (page.next.clone(), page.next.is_none());
         self.count = self.count.or(page.count);
         Ok(Some(Page { count: self.count, ..page }))

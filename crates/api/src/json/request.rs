@@ -295,8 +295,9 @@ fn scan(body: ScanBody) -> Result<CallRequest, Error> {
     let at = snapshot(body.at, body.at_time.as_deref(), body.at_least, body.latest == Some(true))?;
     let (prefix, limit) =
         (body.prefix.unwrap_or_default(), body.limit.unwrap_or(limits::DEFAULT_PAGE));
-    let call = ScanCursor::call(prefix, limit, body.page.map(PageToken), at)?;
-    request(call, body.bookmark, body.timeout_ms)
+    let mut bookmark = parse_bookmark(body.bookmark)?;
+    let call = ScanCursor::call(prefix, limit, body.page.map(PageToken), at, &mut bookmark)?;
+    Ok(CallRequest { bookmark, ..request(call, None, body.timeout_ms)? })
 }
 
 body!(HistoryBody {

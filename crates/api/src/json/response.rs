@@ -1,6 +1,6 @@
 //! Writes answers, errors and a watch's events.
 
-use meridian_model::api::{CallResponse, Code, CopyDigest, Error, Reply};
+use meridian_model::api::{Call, CallResponse, Code, CopyDigest, Error, Reply};
 use meridian_model::{
     Changes, Cluster, Conflict, Decline, Field, Outcome, Position, ScanCursor, Value, ValueRef,
 };
@@ -47,16 +47,17 @@ pub fn error(error: &Error) -> Json {
 /// An answer as a JSON tree, for display. That takes fifty times the answer's size, so a server
 /// writes a [`ResponseBody`] instead.
 pub fn response(response: &CallResponse, cluster: &Cluster) -> Json {
-    serde_json::to_value(ResponseBody(response, cluster)).expect("every key is a string")
+    serde_json::to_value(ResponseBody(response, cluster, None)).expect("every key is a string")
 }
 
-/// An answer that serializes straight to its output, with no tree between.
+/// An answer that serializes straight to its output, with no tree between. That of a scan comes
+/// with its call, for the page token.
 #[derive(Clone, Copy)]
-pub struct ResponseBody<'a>(pub &'a CallResponse, pub &'a Cluster);
+pub struct ResponseBody<'a>(pub &'a CallResponse, pub &'a Cluster, pub Option<&'a Call>);
 
 impl Serialize for ResponseBody<'_> {
     fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
-        let (Self(response, cluster), mut map) = (*self, serializer.serialize_map(None)?);
+        let (Self(response, cluster, scan), mut map) = (*self, serializer.serialize_map(None)?);
         let small = match &response.reply {
             Reply::Write { position } => json!({"position": position}),
             Reply::Writes(results) => {
@@ -87,7 +88,7 @@ impl Serialize for ResponseBody<'_> {
             }
             Reply::Scan { position, entities, more, partial } => {
                 page(&mut map, *position, "entities", &bulk::entities(entities))?;
-                let next_page = ScanCursor::token_after(&response.reply);
+                let next_page = ScanCursor::token_after(scan, response);
                 json!({"more": more, "partial": partial, "next_page": next_page})
             }
             Reply::Events { entries, through, more } => {
@@ -156,7 +157,7 @@ pub fn events<'a>(step: &'a CallResponse, cluster: &'a Cluster) -> Vec<SseEvent<
             })
             .collect(),
         Reply::Scan { position, more, .. } => {
-            let (id, data) = ((!more).then_some(*position), ResponseBody(step, cluster));
+            let (id, data) = ((!more).then_some(*position), ResponseBody(step, cluster, None));
             vec![SseEvent { name: Some("snapshot"), id, data: EventData::Snapshot(data) }]
         }
         _ => Vec::new(),

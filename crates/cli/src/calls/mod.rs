@@ -13,7 +13,7 @@ use anyhow::{Context as _, Result};
 use indicatif::{ProgressBar, ProgressStyle};
 use meridian_api::{json, verify};
 use meridian_client::{Client, Config, Error};
-use meridian_model::api::{CallResponse, Code, IdempotencyKey, Reply};
+use meridian_model::api::{Call, CallResponse, Code, IdempotencyKey, Reply};
 use meridian_model::{Bookmark, Cluster, Outcome, Region, RequestId, limits};
 
 use self::repeats::Origin;
@@ -99,14 +99,17 @@ pub(crate) async fn run(context: &GlobalArgs, command: CallCommand) -> Result<Ex
         CallCommand::Transact(transact) => transact.run(&cli.client, cli.origin).await,
         CallCommand::Read(read) => cli.client.call(read.call()).await,
         CallCommand::Search(search) => search.run(&cli.client).await,
-        CallCommand::Scan(scan) => scan.run(&cli.client).await,
+        CallCommand::Scan(scan) => match scan.run(&cli.client).await {
+            Ok((response, call)) => return Ok(cli.answer(&response, Some(&call))),
+            Err(error) => Err(error),
+        },
         CallCommand::History(history) => history.run(&cli.client).await,
         CallCommand::Verify(_) => cli.verify().await,
         CallCommand::Watch(watch) => {
             return Ok(watch.run(&cli).await.map_or_else(|e| cli.fail(e), |()| Exit::Success));
         }
     };
-    Ok(response.map_or_else(|error| cli.fail(error), |response| cli.answer(&response)))
+    Ok(response.map_or_else(|error| cli.fail(error), |response| cli.answer(&response, None)))
 }
 
 impl<'a> CliClient<'a> {
@@ -137,11 +140,11 @@ impl<'a> CliClient<'a> {
         self.client.verify_with_progress(|percent| bar.set_position(percent.into())).await
     }
 
-    fn answer(&self, response: &CallResponse) -> Exit {
+    fn answer(&self, response: &CallResponse, scan: Option<&Call>) -> Exit {
         let _ = if self.context.json {
-            crate::output::json_line(&json::ResponseBody(response, &self.cluster))
+            crate::output::json_line(&json::ResponseBody(response, &self.cluster, scan))
         } else {
-            crate::output::line(show::response(response, &self.cluster).trim_end())
+            crate::output::line(show::response(response, &self.cluster, scan).trim_end())
         };
         match &response.reply {
             Reply::Transact(Outcome::Rejected { .. } | Outcome::Declined { .. }) => Exit::Rejected,

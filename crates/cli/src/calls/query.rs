@@ -184,19 +184,25 @@ pub(crate) struct ScanArgs {
 }
 
 impl ScanArgs {
-    pub(super) async fn run(self, client: &Client) -> Result<CallResponse, Error> {
+    /// Also gives its last call.
+    pub(super) async fn run(self, client: &Client) -> Result<(CallResponse, Call), Error> {
         let (prefix, at) =
             (self.prefix.unwrap_or_default(), self.snapshot.choice(&self.connection));
         let (mut page, mut all) = (self.paging.page.map(PageToken), Vec::new());
         loop {
-            let call = ScanCursor::call(prefix.clone(), self.paging.limit, page, at)?;
-            let mut response = client.call(call).await?;
-            page = ScanCursor::token_after(&response.reply).filter(|_| self.paging.all);
-            let Reply::Scan { entities, .. } = &mut response.reply else { return Ok(response) };
+            let mut bookmark = client.bookmark();
+            let call =
+                ScanCursor::call(prefix.clone(), self.paging.limit, page, at, &mut bookmark)?;
+            let mut prepared = client.prepare(call.clone()).with_bookmark(bookmark);
+            let mut response = client.send(&mut prepared).await?;
+            page = ScanCursor::token_after(Some(&call), &response).filter(|_| self.paging.all);
+            let Reply::Scan { entities, .. } = &mut response.reply else {
+                return Ok((response, call));
+            };
             all.append(entities);
             if page.is_none() {
                 *entities = joined(all);
-                return Ok(response);
+                return Ok((response, call));
             }
         }
     }

@@ -1,14 +1,14 @@
 //! Answers as text, for people.
 
 use meridian_api::{json, verify};
-use meridian_model::api::{CallResponse, CopyDigest, PageToken, Reply};
+use meridian_model::api::{Call, CallResponse, CopyDigest, PageToken, Reply};
 use meridian_model::query::Digest;
 use meridian_model::query::{Change, ChangeEvent, EntityState};
 use meridian_model::{
     Cluster, Conflict, Date, Decline, Key, Outcome, Position, ScanCursor, Value, Write,
 };
 
-pub(super) fn response(response: &CallResponse, cluster: &Cluster) -> String {
+pub(super) fn response(response: &CallResponse, cluster: &Cluster, scan: Option<&Call>) -> String {
     let lines = match &response.reply {
         Reply::Write { position: Some(position) } => vec![format!("written at {position}")],
         Reply::Write { position: None } => {
@@ -20,7 +20,7 @@ pub(super) fn response(response: &CallResponse, cluster: &Cluster) -> String {
             entities.iter().flat_map(entity).chain([format!("at position {position}")]).collect()
         }
         Reply::Scan { position, entities, .. } => {
-            let next_page = ScanCursor::token_after(&response.reply);
+            let next_page = ScanCursor::token_after(scan, response);
             let end = end_of_page(entities.len(), *position, next_page.as_ref());
             entities.iter().flat_map(entity).chain([end]).collect()
         }
@@ -64,7 +64,7 @@ pub(super) fn response(response: &CallResponse, cluster: &Cluster) -> String {
 /// A watch goes on by itself, so the pages of its snapshot are shown as one read.
 pub(super) fn watch_step(step: &CallResponse, cluster: &Cluster) -> String {
     let Reply::Scan { position, entities, more, .. } = &step.reply else {
-        return response(step, cluster);
+        return response(step, cluster, None);
     };
     let end = (!more).then(|| format!("at position {position}"));
     Vec::from_iter(entities.iter().flat_map(entity).chain(end)).join("\n")
