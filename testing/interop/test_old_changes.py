@@ -30,7 +30,7 @@ def test_a_restored_trimmed_resharded_and_shrunk_cluster_opens_whole(folder: Pat
     with Site(BINARY, unpack("changed", folder)) as site:
         comparison = Comparison(site)
         assert comparison.is_trimmed
-        comparison.run("--moved")
+        comparison.run()
 
         site.until("upgrade", "finish")
         site.stop(signal.SIGKILL)
@@ -41,7 +41,7 @@ def test_a_restored_trimmed_resharded_and_shrunk_cluster_opens_whole(folder: Pat
 def test_a_cluster_that_was_killed_during_a_move_opens_whole_and_finishes_it(folder: Path) -> None:
     with Site(BINARY, unpack("moving", folder)) as site:
         comparison = Comparison(site)
-        site.start("--moved")
+        site.start()
         leaver = next(it for it in site.processes if "east-3" in it.command)
         site.processes.remove(leaver)
         eventually("the node is removed, and stops", lambda: leaver.child.poll() is not None)
