@@ -1,8 +1,10 @@
 use std::cell::Cell;
 use std::collections::BTreeMap;
 
-use meridian_model::{Value, Write};
+use meridian_model::{SearchRead, Transaction, Value, Write};
 use meridian_protocol::dependencies::DependencyKind;
+use meridian_protocol::flat::{FlatTransaction, PackedCommand};
+use meridian_protocol::records::Command;
 use rand::{RngExt, SeedableRng};
 use rand_pcg::Pcg64Mcg;
 
@@ -167,4 +169,26 @@ fn finding_a_field_takes_few_steps_however_much_else_its_entity_has_taken() {
         });
         assert!(hint < 100 && search < 100, "{hint} and {search} steps");
     }
+}
+
+/// A search is charged for the key and the value of each write that it finds, and for nothing else.
+#[test]
+fn finding_a_value_takes_few_steps_however_much_else_its_write_has_set() {
+    let names = (0..26_000).map(|name| name.to_string()).chain(["vessel".into()]);
+    let changes = names.map(|name| (name, Some(ValueRef::Integer(1)))).collect();
+    let mut recent = RecentWrites::default();
+    recent.add(Position(1), &Write { entity: "e".into(), removed: false, changes });
+    let search = SearchRead::new("vessel".into(), Value::Integer(1), Position::ZERO, Vec::new());
+    let transaction = Transaction { searches: vec![search], ..Transaction::default() };
+    let command = PackedCommand(codec::encode(&Command::Transact { transaction, pre_read: None }));
+    let mut rows = FlatTransaction::default();
+    command.read(&mut rows).unwrap();
+    let search = rows.searches.remove(0);
+    recent.index_values(&search);
+    let taken = steps(|| {
+        recent.index_values(&search);
+        let found = recent.given_value(&search, &mut TransactionBudget::new(0));
+        assert_eq!(found.unwrap(), ["e"].into());
+    });
+    assert!(taken < 100, "{taken} steps");
 }

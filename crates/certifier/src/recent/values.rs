@@ -26,8 +26,8 @@ pub(super) struct ValueIndex(BTreeMap<Number, BTreeMap<Name, IndexedSpan>>);
 struct IndexedSpan {
     /// The last write that has been looked at.
     through: Number,
-    /// The hash of each value, with the write that set it.
-    values: BTreeSet<(u64, Number)>,
+    /// The hash of each value, with the write that set it, and where in that write's changes.
+    values: BTreeMap<(u64, Number), u32>,
 }
 
 impl ValueIndex {
@@ -49,8 +49,8 @@ impl RecentWrites {
             let from = (span * SPAN).max(indexed.through + 1);
             indexed.through = last.min((span + 1) * SPAN - 1);
             indexed.values.extend((from..=indexed.through).filter_map(|write| {
-                let (_, value) = self.value_set_by(write, search.attribute)?;
-                Some((self.hash_of(value), write))
+                let (_, offset, value) = self.value_set_by((write, 0), search.attribute)?;
+                Some(((self.hash_of(value), write), offset))
             }));
         }
         self.values = index;
@@ -72,9 +72,9 @@ impl RecentWrites {
                 last.min((span + 1) * SPAN - 1),
                 "the index must cover every write"
             );
-            for (_, write) in values.range((hash, first)..=(hash, Number::MAX)) {
-                let (entity, value) =
-                    self.value_set_by(*write, search.attribute).expect("it was indexed");
+            for ((_, write), offset) in values.range((hash, first)..=(hash, Number::MAX)) {
+                let (entity, _, value) =
+                    self.value_set_by((*write, *offset), search.attribute).expect("it was indexed");
                 if are_equal(value, search.equals) {
                     budget.scan_write(entity.len() + value.size())?;
                     entities.insert(str::from_utf8(entity).expect("a key is text"));
@@ -104,12 +104,21 @@ impl RecentWrites {
         self.writes.last_where(|link| link.position <= position) + 1
     }
 
-    /// With the entity's key. `None` if the write is forgotten, or gives the attribute no value.
-    fn value_set_by(&self, write: Number, attribute: &str) -> Option<(&[u8], ValueRef<'_>)> {
+    /// With the entity's key, and the offset of the change, which is sought `from` that one on. `None` if
+    /// the write is forgotten, or gives the attribute no value.
+    fn value_set_by(
+        &self,
+        (write, from): (Number, u32),
+        attribute: &str,
+    ) -> Option<(&[u8], u32, ValueRef<'_>)> {
         let write = FlatWrite::first(self.encodings.starting_at(self.writes.get(write)?.place));
-        let change = Changes::split(write.changes).find(|it| it.name == attribute.as_bytes())?;
+        let change = Changes::split(&write.changes[from as usize..]).find(|it| {
+            #[cfg(test)]
+            super::tests::count_step();
+            it.name == attribute.as_bytes()
+        })?;
         let value: Option<_> = codec::decode(change.value).expect("changes are well formed");
-        Some((write.entity, value?))
+        Some((write.entity, from + change.offset as u32, value?))
     }
 
     /// Numbers that are equal have one hash.
