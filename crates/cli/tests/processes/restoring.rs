@@ -9,7 +9,7 @@ use meridian_protocol::ReplicaState::{Restored, Unregistered};
 use rustix::process::Signal;
 use serde_json::json;
 
-use crate::harness::{DemoProcess, RunningCommand, TIMEOUT, eventually, meridian};
+use crate::harness::{DemoProcess, RunningCommand, TIMEOUT, eventually, meridian, run};
 
 fn start(demo: &DemoProcess, node: &str, flag: &str) -> RunningCommand {
     let arguments = format!("start --cluster cluster.toml --node {node} --dir {node} {flag}");
@@ -144,6 +144,7 @@ async fn a_suspended_replica_takes_the_place_only_of_one_that_is_said_to_be_stop
         (sponsors.count() == 6).then_some(())
     };
     eventually("the survivors sponsor each other", is_suspended).await;
+    demo.gateway("east-2").commit_something().await;
     demo.fault("pause east-1");
     let _running = start(&demo, "east-3", "");
     let is_asked_for = async || {
@@ -152,6 +153,12 @@ async fn a_suspended_replica_takes_the_place_only_of_one_that_is_said_to_be_stop
         (waiting.count() == 3).then_some(())
     };
     eventually("status asks for a word", is_asked_for).await;
+    // East-3 is behind only because it was down.
+    let advises = async || {
+        let advice = run(demo.root.path(), "status").1;
+        (advice.contains("meridian vouch east") && !advice.contains("rebuild east")).then_some(())
+    };
+    eventually("status names the command, and no rebuild", advises).await;
     let is_refused = async |arguments, reason: &str| {
         let said = meridian(demo.root.path(), arguments).output().unwrap();
         (!said.status.success() && String::from_utf8_lossy(&said.stderr).contains(reason))
