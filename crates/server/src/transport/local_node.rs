@@ -11,6 +11,7 @@ use meridian_steward::NodeMessage;
 
 use super::NodeLayout;
 use super::hello::{Channel, Hello};
+use super::processes::{Contact, RemoteProcesses};
 use super::read_buffer::BufferPool;
 use crate::executors::Executors;
 use crate::inbox::{Inbox, InboxItem};
@@ -23,6 +24,7 @@ pub(crate) struct LocalNode {
     pub(super) config_hash: u64,
     /// See [`Hello::process`].
     pub(super) process: u64,
+    pub(super) processes: RemoteProcesses,
     pub(crate) keyring: Option<Arc<Keyring>>,
     pub(crate) agent: Inbox,
     pub(crate) threads: Executors,
@@ -68,6 +70,14 @@ impl LocalNode {
         let cluster = self.cluster();
         cluster.region_of(host) != cluster.region_of(self.me)
             && cluster.membership(host) != Membership::Removed
+    }
+
+    /// Nothing is fenced off within a region, where a record names the boot that it is for.
+    pub(super) fn meet(&self, host: usize, process: u64) -> Arc<Contact> {
+        match self.is_member_abroad(host) {
+            true => self.processes.meet(&self.cluster(), host, process),
+            false => Arc::default(),
+        }
     }
 
     pub(super) fn name(&self, host: usize) -> String {

@@ -142,6 +142,62 @@ async fn messages_of_every_size_arrive_in_order_and_share_frames() {
     assert!(a.local.traffic.sent_frames.get() < 10);
 }
 
+/// A's node, in the east of three regions, and the hubs of the west that dial it.
+struct Dialled {
+    east: Arc<Transport>,
+    address: String,
+}
+
+impl Dialled {
+    async fn start() -> Self {
+        let (listener, address) = bind().await;
+        let mut file = ClusterFile::example(ClusterId(1), &["east", "central", "west"], 3, 1);
+        file.nodes.iter_mut().for_each(|node| node.peer.clone_from(&address));
+        let east = host(&Arc::new(Cluster::new(file).unwrap()), 0, None);
+        tokio::spawn(Arc::clone(&east).listen(listener, Handle::current()));
+        Self { east, address }
+    }
+
+    async fn connect(&self, lane: u8, process: u64) -> (Peer, TcpStream) {
+        let (hub, local) = (Peer::Hub { region: Region(2), lane: Lane(lane) }, &self.east.local);
+        let from = local.name(local.cluster().host(hub).unwrap());
+        let hello = Hello { from, process, ..local.hello_to("east-1", Channel::default()) };
+        let mut connection = (hub, greet(&self.address, &hello.to_bytes()).await);
+        assert!(self.delivers(&mut connection).await);
+        connection
+    }
+
+    /// Otherwise the connection is closed.
+    async fn delivers(&self, (hub, stream): &mut (Peer, TcpStream)) -> bool {
+        let _closed = stream.write_all(&frame_of(*hub, A, &numbered(0, 9))).await;
+        let (inbox, mut items) = (self.east.local.layout.load().inboxes[&A].clone(), Vec::new());
+        let arrives = async {
+            while !items.drain(..).any(|it| matches!(it, InboxItem::Message { .. })) {
+                timeout(LONG, inbox.arrival()).await.expect("a message arrives");
+                inbox.take(&mut items);
+            }
+        };
+        tokio::select! {
+            () = arrives => true,
+            _ = async { stream.read_to_end(&mut Vec::new()).await } => false,
+        }
+    }
+}
+
+#[tokio::test]
+async fn what_a_region_sent_before_it_started_again_is_not_delivered_afterwards() {
+    let east = Dialled::start().await;
+    let (mut restarted, mut silent) = (east.connect(0, 1).await, east.connect(1, 2).await);
+    sleep(connection::RECEIPT_INTERVAL).await;
+    let mut successor = east.connect(0, 3).await;
+    assert!(!east.delivers(&mut restarted).await, "its earlier process was heard");
+    assert!(!east.delivers(&mut silent).await, "its silent neighbour was heard");
+
+    // One that does run on dials again, and cuts nobody off.
+    let _replaced = east.connect(0, 1).await;
+    assert!(east.delivers(&mut successor).await);
+}
+
 #[tokio::test]
 async fn a_role_is_told_of_a_lost_connection_after_its_last_message() {
     let (b, address) = start_b().await;
