@@ -183,6 +183,8 @@ impl RecoveredDisk {
 pub struct DiskIdentity {
     /// A copy has a different id, if the host can detect that or has been told.
     pub id: u64,
+    /// The lock that its process holds. Whichever process had the same one before has ended.
+    pub lock: u64,
 }
 
 #[derive(Clone, Debug, Default)]

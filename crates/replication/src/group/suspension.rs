@@ -8,6 +8,8 @@
 //! 2. So **every quorum includes both survivors.** One that is still registered, and whose log has
 //!    no later registration of the third, has missed no commit and no election.
 //! 3. It therefore **sponsors** the other survivor, which counts beside it as if vouched for.
+//!    But only if that holds the same lock on its folder as its last registered process did. Otherwise
+//!    it may be a clone, whose original runs on and takes itself for a sponsor.
 //!
 //! An operator may *waive* a suspension, so that the third takes the place of a survivor that is lost.
 //! That one must have stopped, or it would go on sponsoring: see [`crate::waivers`]. A replica sponsors
@@ -84,7 +86,6 @@ impl RaftGroup {
             && suspension.index > self.members[third].reinstated_through
             && suspension.index > self.incarnation.max(self.waived_through);
         let other = (0..self.members.len()).find(|at| ![self.me, third].contains(at))?;
-        // The original of a copied disk may run on, and take itself for a sponsor.
         (may_sponsor && !self.members[other].has_new_disk).then_some(other)
     }
 

@@ -35,6 +35,12 @@ impl TestImage {
         self
     }
 
+    /// The same, on another machine, which cannot tell its disk from the original.
+    pub(crate) fn cloned(mut self) -> Self {
+        self.identity.lock += 1 << 32;
+        self
+    }
+
     fn apply(&mut self, change: DiskChange) {
         match change {
             DiskChange::Append { first, records, .. } => {

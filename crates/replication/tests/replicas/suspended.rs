@@ -304,6 +304,41 @@ fn a_disk_that_is_known_to_be_a_copy_has_no_sponsor() {
     assert!(rig.reaches(SURVIVORS, |rig| rig.replicas[0].group.status().sponsored.is_none()));
 }
 
+#[test]
+fn a_clone_has_no_sponsor_however_often_it_restarts() {
+    let mut rig = led_by_the_first(3);
+    // The harness starts with no lock, as a folder of an earlier release does.
+    rig.replace(0, rig.backup(0).cloned());
+    assert!(rig.registers(0, ALL));
+    suspend_the_third(&mut rig);
+    rig.replace(0, rig.backup(0).cloned());
+    for _ in 0..2 {
+        assert!(!rig.elects(1, SURVIVORS) && !rig.elects(0, SURVIVORS));
+        rig.restart(0);
+    }
+    // The word says that the original has stopped.
+    rig.vouch(SURVIVORS);
+    assert!(rig.elects(1, SURVIVORS) && rig.registers(0, SURVIVORS));
+    rig.restart(0);
+    assert!(rig.registers(0, SURVIVORS));
+}
+
+/// All three are back, so the group must take the clone for a machine that has rebooted.
+#[test]
+#[should_panic(expected = "committed another record")]
+fn an_original_sponsors_nobody_once_the_third_has_returned_to_its_clone() {
+    let mut rig = led_by_the_first(3);
+    suspend_the_third(&mut rig);
+    let (old, original) = (rig.backup(1), rig.replace(0, rig.backup(0).cloned()));
+    assert!(rig.elects(1, ALL) && rig.registers(0, ALL));
+    rig.propose(1, "acked", ALL);
+    rig.restore(1, old);
+    rig.reroute(0, original);
+    if survivors_go_on(&mut rig) {
+        (0..10).for_each(|_| rig.propose(0, "forked", SURVIVORS));
+    }
+}
+
 /// In the first story member 1 only restarts, and the survivors must go on. In the others it has
 /// forgotten a record, which it committed with the third after a waiver, or with a clone of member 0.
 #[test]
