@@ -53,6 +53,7 @@ Two stories that used to wait can now lose a record. In each, A runs on unheard 
 
 No rule inside the group closes those two and keeps the second restart. In both, A's state and B's disk are what they would be had B only restarted, and C is silent in all three.
 [A test](../crates/replication/tests/replicas/suspended.rs) compares the disks byte for byte. Only the time that has passed differs, and a paused A's clock does not show it.
+The host can tell more than the group, though, and [a clone now has no sponsor](bugs/clone-beside-a-dead-replica.md).
 
 Three neighbouring stories could be told apart, and are closed. Each has a test that failed first. The model has no waivers, so it covers none of them.
 

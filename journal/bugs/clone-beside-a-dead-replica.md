@@ -1,0 +1,37 @@
+# A clone beside a dead replica lost a commit
+
+## Who found it
+It was [known](../second-restart.md#what-it-costs), and written down as a limit. An independent test of the documents' caveats showed it on real processes.
+
+## How it showed
+In a cluster of one region, C was dead and suspended. A froze, and a clone of its disk took its address. B sponsored the clone, and a transaction committed.
+Then B came back from a snapshot, and A thawed and sponsored it. A second truck got the same container.
+
+## Cause
+A sponsor is sound only while it is in every quorum. B took the clone for a restart of A, and so made a quorum without a sponsor that still ran.
+
+## Fix
+No rule among the replicas can tell the two apart, but the host can. A node locks its folder. A process that holds the lock of the same folder, under the same boot of the same kernel, has proof that the last one has ended.
+A replica saves that lock's identity when it is registered. Under any other it claims to be on another disk, which already had no sponsor.
+
+| option | result |
+|---|---|
+| Ask the other regions. | They already help. With three, the same story ended in a wait in both of two runs of 0.2.0, since the old disks had less than the copies abroad. But one region has nobody to ask, and an unmerged `regional` ack is nowhere else. |
+| End a sponsorship after a pause or a silence. | It trusts a clock, and a firewall that resets connections shows neither. |
+| Go by the machine's id, or its hardware's. | The first is cloned with the disk. The second needs root, or moves with the address. |
+
+The identity is mixed into a field that 0.2.0 already saves and sends, so no format changes. A folder that 0.2.0 last registered has none, and is sponsored as it was, so an upgrade rolls beside a dead machine.
+
+## Test
+[`suspended.rs`](../../crates/replication/tests/replicas/suspended.rs): `a_clone_has_no_sponsor_however_often_it_restarts`.
+
+## Cost
+Beside a dead member, a survivor's *process* can still restart with no operator. One whose *machine* reboots now waits for `vouch`, as it did before there were suspensions.
+So does one that goes back to 0.2.0, one whose volume is mounted as another device, and any that is not on Linux.
+
+## What is left
+If C comes back, it and B take the clone in with no sponsor, and A can still sponsor an old B later. All three are then back, and B cannot tell this from a reboot of A, after which promise 19 has the group go on.
+Nor can A tell the end from a restart of B's process. So only giving up one of those two would close it.
+
+It takes more than before: B's files must be put back in place, with no reboot, while both the clone and C are out of reach.
+`an_original_sponsors_nobody_once_the_third_has_returned_to_its_clone` shows it, and is expected to fail.
