@@ -1,4 +1,4 @@
-//! Gives tables of version 6 the primary key of version 7. No row changes.
+//! Gives tables of version 6 the primary key of version 7, and older schemas today's guards. No row changes.
 //!
 //! Every statement of a copy is right with either key, and only slower with the old one. So each
 //! step is a transaction of its own, and one that the server refuses is left for the next opening,
@@ -21,14 +21,24 @@ const SWAP_KEYS: &str = "SET LOCAL lock_timeout = '2s';
     ALTER TABLE versions DROP CONSTRAINT versions_pkey,
         ADD CONSTRAINT versions_pkey PRIMARY KEY USING INDEX versions_next_pkey";
 
+/// An earlier release works with the new ones, but puts its own back if it mends the schema.
+const HAS_OLD_GUARDS: &str =
+    "(SELECT prosqlbody IS NULL FROM pg_proc WHERE oid = to_regproc('whole_position'))";
+
 pub(super) fn migrate(conn: &PgConnection) -> Result<()> {
-    [BUILD_KEY, SWAP_KEYS].into_iter().try_for_each(|step| {
+    let guards = include_str!("tables.sql").split("-- GUARDS").nth(1).expect("they are marked");
+    let steps = [
+        (HAS_OLD_GUARDS, guards.trim_end_matches([';', '\n']), "functions"),
+        (HAS_OLD_KEY, BUILD_KEY, "primary key"),
+        (HAS_OLD_KEY, SWAP_KEYS, "primary key"),
+    ];
+    steps.into_iter().try_for_each(|(is_due, step, what)| {
         conn.run(&format!(
-            "{BEGIN_CLAIM}; DO $$ BEGIN
-                IF {HAS_OLD_KEY} THEN {step}; END IF;
+            "{BEGIN_CLAIM}; DO $step$ BEGIN
+                IF {is_due} THEN {step}; END IF;
             EXCEPTION WHEN OTHERS THEN
-                RAISE WARNING 'versions keeps its old primary key for now: %', SQLERRM;
-            END $$; COMMIT"
+                RAISE WARNING 'versions keeps its old {what} for now: %', SQLERRM;
+            END $step$; COMMIT"
         ))
     })
 }

@@ -31,17 +31,22 @@ CREATE TABLE IF NOT EXISTS versions (
 
 -- While a table had no key, a restore may have repeated its rows. The checksums judge what is left.
 -- `since` is in the key only to tell the newest row from those that an old snapshot still sees as such.
+-- A published table with no key refuses any DELETE, even while it is empty.
 DO $$ BEGIN
     IF to_regclass('versions_pkey') IS NULL THEN
-        DELETE FROM versions WHERE ctid = ANY (ARRAY(SELECT twin FROM (
-            SELECT lead(ctid) OVER (PARTITION BY key, name, until) AS twin FROM versions
-        ) AS twins WHERE twin IS NOT NULL));
+        IF EXISTS (TABLE versions) THEN
+            DELETE FROM versions WHERE ctid = ANY (ARRAY(SELECT twin FROM (
+                SELECT lead(ctid) OVER (PARTITION BY key, name, until) AS twin FROM versions
+            ) AS twins WHERE twin IS NOT NULL));
+        END IF;
         DROP INDEX IF EXISTS versions_next_pkey;
         ALTER TABLE versions ADD PRIMARY KEY (key, name, until, since);
     END IF;
     IF to_regclass('shards_pkey') IS NULL THEN
-        DELETE FROM shards WHERE ctid = ANY (ARRAY(
-            SELECT lead(ctid) OVER (PARTITION BY shard) FROM shards));
+        IF EXISTS (TABLE shards) THEN
+            DELETE FROM shards WHERE ctid = ANY (ARRAY(
+                SELECT lead(ctid) OVER (PARTITION BY shard) FROM shards));
+        END IF;
         ALTER TABLE shards ADD PRIMARY KEY (shard);
     END IF;
 END $$;
@@ -93,13 +98,58 @@ EXCEPTION WHEN OTHERS THEN
     RETURN hashes;
 END $$;
 
+-- Position 0 is left out, since one shard may have its part of an import before another.
+-- A restore makes the triggers last, or leaves them no longer ALWAYS, so without both the rows may
+-- not all be there.
+CREATE OR REPLACE VIEW progress AS
+    SELECT CASE WHEN count(*) = max(of) AND min(position) >= greatest(max(oldest), 1)
+                AND NOT bool_or(is_disputed)
+                AND (SELECT count(*) = 2 FROM pg_trigger
+                    WHERE tgrelid IN ('versions'::regclass, 'shards'::regclass)
+                    AND tgname = 'foreign_write' AND tgenabled = 'A')
+                THEN min(position) END AS position
+    FROM shards;
+
+-- GUARDS
+-- Anybody may call these, and two run as their owner. So they find nothing by the search path, which
+-- after a renaming would lead to another schema.
+
 -- After anybody else's write, no shard is read or written until its node has checked its rows.
 CREATE OR REPLACE FUNCTION revoke_leases() RETURNS trigger
-LANGUAGE plpgsql SECURITY DEFINER SET search_path FROM CURRENT AS $$
+LANGUAGE plpgsql SECURITY DEFINER SET search_path = pg_catalog, pg_temp AS $$
 BEGIN
-    UPDATE shards SET boot = NULL, position = 0;
+    IF TG_TABLE_NAME IN ('versions', 'shards') AND EXISTS (
+        SELECT FROM pg_trigger JOIN pg_proc AS p ON p.oid = tgfoid JOIN pg_class AS c ON c.oid = tgrelid
+        WHERE tgrelid = TG_RELID AND tgname = TG_NAME AND pronamespace = relnamespace
+    ) THEN
+        EXECUTE format('UPDATE %I.shards SET boot = NULL, position = 0', TG_TABLE_SCHEMA);
+    END IF;
     RETURN NULL;
 END $$;
+
+CREATE OR REPLACE FUNCTION require_whole(whole bigint, has_same_file boolean) RETURNS bigint
+LANGUAGE plpgsql STABLE PARALLEL SAFE AS $$
+BEGIN
+    IF whole IS NULL THEN
+        RAISE object_not_in_prerequisite_state
+            USING MESSAGE = 'the shards have no position in common yet',
+                  HINT = 'The log is empty, or a shard is being filled or checked, or is far behind, or is not from this log. See meridian status.';
+    ELSIF has_same_file IS NOT TRUE THEN
+        RAISE serialization_failure
+            USING MESSAGE = 'versions has been truncated or rewritten since this snapshot was taken',
+                  HINT = 'Run the transaction again.';
+    END IF;
+    RETURN whole;
+END $$;
+
+-- Being STABLE, it sees the snapshot of the query that calls it. A truncation hides rows from earlier
+-- snapshots too, but their pg_class still names the old file.
+CREATE OR REPLACE FUNCTION whole_position() RETURNS bigint
+LANGUAGE sql STABLE PARALLEL SAFE SECURITY DEFINER SET search_path = pg_catalog, pg_temp
+RETURN require_whole(
+    (SELECT position FROM progress),
+    (SELECT relfilenode = pg_relation_filenode(oid) FROM pg_class WHERE oid = 'versions'::regclass));
+-- GUARDS
 
 CREATE OR REPLACE TRIGGER foreign_write BEFORE INSERT OR UPDATE OR DELETE OR TRUNCATE ON versions
     WHEN (current_setting('meridian.is_writer', true) IS DISTINCT FROM 'on')
@@ -121,32 +171,6 @@ BEGIN
     RETURN (SELECT boot # bit_xor(hashtextextended(oid || '/' || xmin, 0)) FROM pg_trigger
         WHERE tgrelid IN (to_regclass('versions'), to_regclass('shards'))
         AND tgname = 'foreign_write' AND tgenabled = 'A' HAVING count(*) = 2);
-END $$;
-
--- Position 0 is left out, since one shard may have its part of an import before another.
--- A restore makes the triggers last, or leaves them no longer ALWAYS, so without both the rows may
--- not all be there.
-CREATE OR REPLACE VIEW progress AS
-    SELECT CASE WHEN count(*) = max(of) AND min(position) >= greatest(max(oldest), 1)
-                AND NOT bool_or(is_disputed)
-                AND (SELECT count(*) = 2 FROM pg_trigger
-                    WHERE tgrelid IN ('versions'::regclass, 'shards'::regclass)
-                    AND tgname = 'foreign_write' AND tgenabled = 'A')
-                THEN min(position) END AS position
-    FROM shards;
-
--- Being STABLE, it sees the snapshot of the query that calls it.
-CREATE OR REPLACE FUNCTION whole_position() RETURNS bigint
-LANGUAGE plpgsql STABLE PARALLEL SAFE SECURITY DEFINER SET search_path FROM CURRENT AS $$
-DECLARE
-    whole bigint := (SELECT position FROM progress);
-BEGIN
-    IF whole IS NULL THEN
-        RAISE object_not_in_prerequisite_state
-            USING MESSAGE = 'the shards have no position in common yet',
-                  HINT = 'The log is empty, or a shard is being filled or checked, or is far behind, or is not from this log. See meridian status.';
-    END IF;
-    RETURN whole;
 END $$;
 
 -- The last condition is tested once, before any row, so that it refuses even if there is none.

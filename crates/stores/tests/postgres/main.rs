@@ -13,6 +13,7 @@ mod meddling;
 mod migration;
 #[path = "../contract/model.rs"]
 mod model;
+mod readers;
 #[path = "../contract/replay.rs"]
 mod replay;
 mod server;

@@ -1,6 +1,6 @@
 //! One server for all the tests. It is reached through a socket in its folder, and stops with them.
 
-use std::io::Read;
+use std::io::{BufRead, BufReader, PipeReader, Read, Write};
 use std::os::unix::fs::chown;
 use std::os::unix::process::CommandExt;
 use std::path::{Path, PathBuf};
@@ -41,13 +41,38 @@ impl PgServer {
         Self { folder, programs, _shell: shell }
     }
 
+    fn psql(&self) -> Command {
+        let mut psql = Command::new(self.programs.join("psql"));
+        psql.args(["-XqAt", "-Umeridian", "-dpostgres", "-h"]).arg(&self.folder);
+        psql
+    }
+
+    pub(crate) fn session(&self) -> Session {
+        let (output, written) = std::io::pipe().unwrap();
+        let mut psql = self.psql();
+        psql.stdin(Stdio::piped()).stdout(written.try_clone().unwrap()).stderr(written);
+        Session { psql: psql.spawn().unwrap(), output: BufReader::new(output) }
+    }
+
     /// The rows, with `|` between their columns.
     pub(crate) fn sql(&self, statements: &str) -> String {
-        let mut psql = Command::new(self.programs.join("psql"));
-        psql.args(["-XqAt", "-Umeridian", "-dpostgres", "-c", statements, "-h"]).arg(&self.folder);
-        let done = psql.output().expect("psql is beside initdb");
+        let done = self.psql().args(["-c", statements]).output().expect("psql is beside initdb");
         assert!(done.status.success(), "{}", String::from_utf8_lossy(&done.stderr));
         String::from_utf8_lossy(&done.stdout).trim().to_owned()
+    }
+}
+
+/// A connection that stays open between statements.
+pub(crate) struct Session {
+    psql: Child,
+    output: BufReader<PipeReader>,
+}
+
+impl Session {
+    /// The rows, and any errors.
+    pub(crate) fn run(&mut self, statements: &str) -> String {
+        writeln!(self.psql.stdin.as_mut().unwrap(), "{statements};\n\\echo END").unwrap();
+        (&mut self.output).lines().map(Result::unwrap).take_while(|line| line != "END").collect()
     }
 }
 
