@@ -26,6 +26,12 @@ pub fn index_write(attributes: &Attributes, changes: &Changes) -> f64 {
     WRITE_AT_INDEX + changes.iter().map(|(name, value)| terms(attributes, name, value)).sum::<f64>()
 }
 
+/// What a write adds to that if it removes its entity, which changes every index.
+pub fn index_removal(attributes: &Attributes, is_removal: bool) -> f64 {
+    let indexes = attributes.indexed.len() + attributes.text.len() + attributes.ordered.len();
+    if is_removal { indexes as f64 } else { 0.0 }
+}
+
 /// The terms that a change gives an index. A removal is one, and a long value or word is several.
 pub fn terms(attributes: &Attributes, name: &str, value: Option<ValueRef<'_>>) -> f64 {
     const TERM_BYTES: usize = 64;

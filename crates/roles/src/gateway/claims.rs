@@ -51,7 +51,7 @@ impl ChangeWork {
                 it.copies_text |= matches!(edit, Edit::Copy(_)) && attributes.is_text(name);
             }
             it.kv += work::kv_write(bytes);
-            it.terms += work::WRITE_AT_INDEX;
+            it.terms += work::WRITE_AT_INDEX + work::index_removal(attributes, write.remove);
         }
         it
     }

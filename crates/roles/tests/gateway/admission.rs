@@ -573,3 +573,20 @@ fn the_longer_a_region_has_been_away_the_later_it_asks_callers_to_come_back() {
     hint_ms_after(Open, 2);
     assert_eq!(hint_ms_after(CutOff, 2), Some(250));
 }
+
+#[test]
+fn a_removal_claims_a_term_for_each_searchable_attribute() {
+    let [removed, nulled] = [true, false].map(|remove| {
+        let mut file = cluster(1, 1, 1);
+        let indexed = (0..20).map(|nth| format!("a{nth}").into()).collect();
+        file.attributes = Attributes { indexed, ..Attributes::default() };
+        let nulls = file.attributes.indexed.iter().map(|name| (name.clone(), Edit::Remove));
+        let write = WriteIntent { remove, ..edit("e", nulls.filter(|_| !remove)) };
+        let mut gateway = TestGateway::new(file);
+        gateway.hear_hub(progress(1, 1), metadata(Some(1)));
+        gateway.call(transact(Transaction { writes: vec![write], ..Transaction::default() }));
+        gateway.wait(100);
+        gateway.tick().demand().unwrap()[(Shared::IndexApply, Class::Transaction)]
+    });
+    assert!(removed == nulled && removed > 0, "{removed} for {nulled}");
+}

@@ -44,7 +44,12 @@ pub(super) fn work_in(batches: &[FeedBatch], kind: StoreKind, attributes: &Attri
     let writes = batches.iter().flat_map(|it| &it.entries).flat_map(|entry| &entry.writes);
     match kind {
         StoreKind::Kv => writes.map(|write| work::kv_write(write.changes.as_bytes().len())).sum(),
-        StoreKind::Index => writes.map(|write| work::index_write(attributes, &write.changes)).sum(),
+        StoreKind::Index => writes
+            .map(|it| {
+                work::index_write(attributes, &it.changes)
+                    + work::index_removal(attributes, it.removed)
+            })
+            .sum(),
         StoreKind::Archive | StoreKind::Stream => 0.0,
     }
 }
