@@ -248,6 +248,16 @@ def test_a_killed_import_goes_on_and_writes_each_row_once_in_order(
         assert written == {str(key): list(range(key, rows, keys)) for key in range(keys)}
 
 
+def forget_ids(cluster: Cluster, client: str, below: int, call: str, entity: str) -> None:
+    """Settles them, in the table that has such calls to that entity."""
+    stamp = httpx.post(f"{cluster.url()}/v1/stamp", json={}, timeout=PATIENCE).json()["stamp"]
+    id = {"client": client, "sequence": 10**6, "settled_below": below, "stamp": stamp}
+    write: dict[str, Any] = {"entity": entity, "set": {"other": None}}
+    body = (write if call == "write" else {"writes": [write]}) | {"id": id, "timeout_ms": 60_000}
+    url = f"{cluster.url()}/v1/{call}"
+    eventually("they are settled", lambda: httpx.post(url, json=body, timeout=PATIENCE).is_success)
+
+
 def kill_with_rows_in_flight(cluster: Cluster, *words: str) -> None:
     """Of an import's first 32 calls, every other takes effect, and none is answered."""
     calls, lock, killed = list[Call](), threading.Lock(), threading.Event()
@@ -288,17 +298,29 @@ def test_a_resumed_import_undoes_no_newer_write(
     for entry in client.watch(after=began, prefix=own) if change == "forgotten" else []:
         if entry.writes[0].set[attribute] == "new":
             break
-        # Settling a client's ids makes the cluster forget them.
-        stamp = httpx.post(f"{demo.url()}/v1/stamp", json={}, timeout=PATIENCE).json()["stamp"]
-        id = {"client": entry.id[0], "sequence": 10**6, "settled_below": 10**6, "stamp": stamp}
-        write = {"entity": entry.writes[0].entity, "set": {"other": None}}
-        call, body = ("write", write) if attribute == "plain" else ("transact", {"writes": [write]})
         if entry.id[1] == 1:
-            url = f"{demo.url()}/v1/{call}"
-            httpx.post(url, json=body | {"id": id}, timeout=PATIENCE).raise_for_status()
+            call = "write" if attribute == "plain" else "transact"
+            forget_ids(demo, entry.id[0], 10**6, call, entry.writes[0].entity)
     demo.run(*words, *(["--region=west"] if change == "region" else []))
     expected = {str(n): {attribute: "new" if str(n) in arrived else "old"} for n in range(600)}
     assert values(demo, own) == expected
+
+
+def test_rows_of_one_key_keep_their_order_if_some_ids_are_forgotten(tmp_path: Path) -> None:
+    Path("a.csv").write_text("id,n\n" + "".join(f"{n % 600},{n}\n" for n in range(1200)))
+    words = ["import", "a.csv", "--key=id", "--prefix=row/"]
+    with Cluster.alone(tmp_path / "alone") as cluster:
+        kill_with_rows_in_flight(cluster, *words)
+        [progress] = tmp_path.glob("state/meridian/*.json")
+        for attempt in json.loads(progress.read_text())["attempts"]:
+            forget_ids(cluster, attempt["name"], 10, "write", "other")
+        last = cluster.run(*words)["position"]
+        written: dict[str, list[Any]] = {}
+        for entry in cluster.client().watch(after=0):
+            written.setdefault(entry.writes[0].entity, []).append(entry.writes[0].set.get("n"))
+            if entry.position >= last:
+                break
+        assert [written[f"row/{n}"] for n in range(600)] == [[n, n + 600] for n in range(600)]
 
 
 def test_a_changed_file_of_the_same_size_and_time_is_imported_anew(demo: Cluster, own: str) -> None:

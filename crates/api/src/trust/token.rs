@@ -110,8 +110,17 @@ impl Claims {
 
 /// Whose a token says that it is. Nothing is checked, so this is only for the client that has it.
 pub fn claimed_holder(token: &Token) -> Option<Key> {
+    Some(unchecked_claim(token, "sub")?.as_str()?.into())
+}
+
+/// The quota that a token says it has. Nothing is checked here either.
+pub fn claimed_quota(token: &Token) -> Option<Quota> {
+    serde_json::from_value(unchecked_claim(token, "quota")?).ok()
+}
+
+fn unchecked_claim(token: &Token, name: &str) -> Option<serde_json::Value> {
     let claims = BASE64.decode(token.reveal().split('.').nth(1)?).ok()?;
-    Some(serde_json::from_slice::<serde_json::Value>(&claims).ok()?["sub"].as_str()?.into())
+    Some(serde_json::from_slice::<serde_json::Value>(&claims).ok()?.get_mut(name)?.take())
 }
 
 pub fn unix_seconds(time: SystemTime) -> u64 {

@@ -7,7 +7,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::{Context, Result};
-use meridian_api::trust::claimed_holder;
+use meridian_api::trust::{claimed_holder, claimed_quota};
 use meridian_model::api::At;
 use meridian_model::{Key, Position, limits};
 use meridian_transfer::export::{self, ExportOptions, Exported};
@@ -122,7 +122,8 @@ pub(crate) fn import(context: &GlobalArgs, args: ImportArgs) -> Result<Exit> {
     let folder = folder.context("there is no home folder; pass --progress-dir")?;
     let (cluster, progress) = (context.load_cluster()?, Arc::new(TransferProgress::new()));
     let holder = cluster.credentials().and_then(|it| claimed_holder(&it.token));
-    let resume = Resume { folder, restart, holder: holder.map(|it| it.to_string()) };
+    let ids_kib = cluster.credentials().and_then(|it| claimed_quota(&it.token)?.ids_kib);
+    let resume = Resume { folder, restart, ids_kib, holder: holder.map(|it| it.to_string()) };
     let connect = |region| {
         let connection = args.connection.in_region(&cluster, region);
         Ok(connection.client(&cluster, CALL_TIMEOUT, true)?.0)

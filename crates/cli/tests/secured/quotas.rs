@@ -86,3 +86,18 @@ async fn past_its_quota_of_ids_only_that_token_is_refused_and_status_names_it() 
     let is_full = |line: &str| line.rsplit(' ').next().unwrap().parse::<f64>().unwrap() > 0.99;
     assert!(gauges.any(|line| line.contains(r#"holder="greedy""#) && is_full(line)));
 }
+
+#[tokio::test]
+async fn an_import_fits_the_least_quota_of_a_token_that_cannot_read() {
+    let cluster = SecuredCluster::start().await;
+    let rows = String::from_iter((0..100_000).map(|n| format!("{n},{n}\n")));
+    std::fs::write(cluster.dir.path().join("rows.csv"), format!("id,n\n{rows}")).unwrap();
+    // A run with the wrong token leaves nothing that only its holder could settle.
+    for (holder, exit) in [("clerk --read row/", 1), ("depot --write row/", 0)] {
+        let token = cluster.token(&format!("{holder} --ids-mib 1")).token;
+        std::fs::write(cluster.dir.path().join("own"), token.reveal()).unwrap();
+        let (code, said) =
+            cluster.run("import rows.csv --key id --prefix row/ --progress-dir . --token-file own");
+        assert_eq!(code, exit, "{said}");
+    }
+}

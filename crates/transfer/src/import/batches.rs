@@ -3,6 +3,7 @@
 //! All the rows of one key are in one partition, in the files' order, so the last wins. Given the
 //! same rows and the same starting point, the calls are the same: a resumed import relies on that.
 
+use std::num::NonZeroU32;
 use std::sync::Arc;
 
 use anyhow::{Result, anyhow};
@@ -19,6 +20,14 @@ use crate::Observer;
 pub(super) const PARTITIONS: usize = 32;
 /// Every hub certifies a transaction whole, and other transactions wait behind it.
 const TRANSACTION_WRITES: usize = 100;
+/// What an unsettled id takes of its holder's quota.
+const ID_BYTES: usize = 32;
+
+/// The ids in flight take at most a quarter of the quota, or they could push each other out.
+pub(super) fn call_writes(ids_kib: Option<NonZeroU32>) -> usize {
+    let quota = ids_kib.map_or(usize::MAX, |kib| (kib.get() as usize) << 10);
+    (quota / 4 / ID_BYTES / PARTITIONS).clamp(TRANSACTION_WRITES, limits::ENTITIES)
+}
 
 #[derive(Clone, Copy, Default)]
 pub(super) struct WriteSize {
@@ -64,6 +73,7 @@ struct Partition {
 pub(super) struct Batcher {
     attributes: Attributes,
     partitions: Vec<Partition>,
+    call_writes: usize,
     observer: Arc<dyn Observer>,
 }
 
@@ -72,11 +82,12 @@ impl Batcher {
         attributes: Attributes,
         queues: Vec<mpsc::Sender<Batch>>,
         acked: [u64; PARTITIONS],
+        call_writes: usize,
         observer: Arc<dyn Observer>,
     ) -> Self {
         let partition = |(queue, to_skip)| Partition { queue, open: Batch::default(), to_skip };
         let partitions = queues.into_iter().zip(acked).map(partition).collect();
-        Self { attributes, partitions, observer }
+        Self { attributes, partitions, call_writes, observer }
     }
 
     /// A row's writes, all valid: one, unless the row is more than a write may carry.
@@ -115,7 +126,7 @@ impl Batcher {
             return Ok(());
         }
         for SizedWrite { write, size } in writes.into_iter().skip(skipped as usize) {
-            if !partition.open.has_room_for(&write.entity, size) {
+            if !partition.open.has_room_for(&write.entity, size, self.call_writes) {
                 partition.flush()?;
             }
             partition.open.size = partition.open.size.plus(size);
@@ -135,9 +146,9 @@ impl Batcher {
 }
 
 impl Batch {
-    fn has_room_for(&self, entity: &Key, write: WriteSize) -> bool {
+    fn has_room_for(&self, entity: &Key, write: WriteSize, call_writes: usize) -> bool {
         let WriteSize { names, bytes, needs_transaction } = self.size.plus(write);
-        let most = if needs_transaction { TRANSACTION_WRITES } else { limits::ENTITIES };
+        let most = if needs_transaction { TRANSACTION_WRITES } else { call_writes };
         // A transaction is one change to each entity, so of two rows its history would have one.
         let repeats = || self.entities.len() < self.writes.len() || self.entities.contains(entity);
         !(needs_transaction && repeats())

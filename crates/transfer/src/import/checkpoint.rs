@@ -14,7 +14,7 @@ use meridian_model::{Bookmark, Key, LogId, Stamp, codec};
 use serde::{Deserialize, Serialize};
 use tokio::task::spawn_blocking;
 
-use super::batches::PARTITIONS;
+use super::batches::{PARTITIONS, call_writes};
 use super::{ImportOptions, Resume, folders};
 use crate::checksum;
 
@@ -39,6 +39,8 @@ pub(super) struct Progress {
     release: String,
     /// Of the token that the attempts were sent with. To any other, their ids are new.
     holder: Option<String>,
+    /// The most writes in a call. A later run must cut the same batches.
+    pub call_writes: usize,
     /// How many of each partition's writes are acked.
     pub acked: [u64; PARTITIONS],
     /// Covers those.
@@ -86,6 +88,7 @@ impl Checkpoint {
         let mut progress = Progress {
             release: RELEASE.into(),
             holder: resume.holder.clone(),
+            call_writes: call_writes(resume.ids_kib),
             acked: [0; PARTITIONS],
             bookmark: now.clone(),
             attempts: Default::default(),
@@ -105,8 +108,8 @@ impl Checkpoint {
         self.progress.lock().expect("no holder panics").clone()
     }
 
-    pub(super) fn note_attempt(&self, partition: usize, attempt: Attempt) {
-        self.progress.lock().expect("no holder panics").attempts[partition] = Some(attempt);
+    pub(super) fn note_attempt(&self, partition: usize, attempt: Option<Attempt>) {
+        self.progress.lock().expect("no holder panics").attempts[partition] = attempt;
     }
 
     pub(super) fn note_ack(&self, partition: usize, acked: u64, bookmark: &Bookmark) {

@@ -18,6 +18,7 @@ mod tests;
 mod text;
 mod types;
 
+use std::num::NonZeroU32;
 use std::path::PathBuf;
 use std::sync::Arc;
 
@@ -72,6 +73,8 @@ pub struct Resume {
     pub restart: bool,
     /// The holder of the clients' token.
     pub holder: Option<String>,
+    /// How much the cluster remembers of that holder's ids, if the token says.
+    pub ids_kib: Option<NonZeroU32>,
 }
 
 #[derive(Clone, Debug, Serialize)]
@@ -138,12 +141,13 @@ pub async fn import(
         senders.spawn(Sender { client, unsettled, partition, checkpoint, observer }.run(batches));
         queues.push(queue);
     }
-    let batcher = Batcher::new(attributes, queues, start.acked, observer.clone());
+    let batcher =
+        Batcher::new(attributes, queues, start.acked, start.call_writes, observer.clone());
     let files = options.clone();
     let reader = spawn_blocking(move || read(&sources, &files, batcher, &*observer));
-    while let Some(sent) = senders.join_next().await {
-        sent?.context("the import stopped; the same command goes on from here")?;
-    }
+    // One that fails stops the reader. The others finish their calls, which leaves less in doubt.
+    let sent: Result<()> = senders.join_all().await.into_iter().collect();
+    sent.context("the import stopped; the same command goes on from here")?;
     let counts = reader.await?.context("the import stopped, with only some rows written")?;
     bookmark.join(&checkpoint.progress().bookmark);
     if checkpoint::file_versions(&options)? != versions {

@@ -8,6 +8,7 @@ use std::sync::Arc;
 use std::time::{Duration, UNIX_EPOCH};
 
 use anyhow::{Context, Result, bail};
+use itertools::Itertools;
 use meridian_client::{Client, Error};
 use meridian_model::api::{self, Ack, Call, Code, IdempotencyKey, PlainWrite, Reply};
 use meridian_model::{Edit, Key, Outcome, RequestId, Stamp, Transaction, WriteIntent, WriteTarget};
@@ -41,9 +42,9 @@ impl Sender {
             if let Some((attempt, there)) = self.unsettled.take() {
                 // Every region remembers a transaction's id.
                 let client = if batch.size.needs_transaction { &self.client } else { &there };
-                made = self.settle(client, &batch, first, attempt, true).await.context(
-                    "the rows that an earlier run had in flight must be settled first, in its region",
-                )?;
+                made = self.settle(client, &batch, first, attempt, true).await.with_context(|| format!(
+                    "the rows that an earlier run had in flight must be settled first, in its region \
+                     ({RESTART_ADVICE})"))?;
                 client.bookmark().iter().try_for_each(|it| self.client.join_bookmark(it))?;
             }
             let mut recent = self.client.last_stamp();
@@ -53,7 +54,7 @@ impl Sender {
                     None => self.new_stamp().await?,
                 };
                 let attempt = Attempt { name: name.clone(), stamp, made };
-                self.checkpoint.note_attempt(self.partition, attempt.clone());
+                self.checkpoint.note_attempt(self.partition, Some(attempt.clone()));
                 self.checkpoint.save().await?;
                 made = self.settle(&self.client, &batch, first, attempt, false).await?;
                 if made.len() < batch.writes.len() {
@@ -73,7 +74,7 @@ impl Sender {
     }
 
     /// Sends an attempt until each of its writes has been made, or never can be. Gives the places of
-    /// all the batch's writes that are now made. `first` is the sequence of the batch's first write.
+    /// all the batch's writes that are now made. `first` is the batch's lowest sequence.
     async fn settle(
         &self,
         client: &Client,
@@ -82,7 +83,7 @@ impl Sender {
         attempt: Attempt,
         mut may_have_run: bool,
     ) -> Result<Vec<usize>> {
-        let (places, writes): (Vec<_>, Vec<_>) = self.writes_left(batch, first, &attempt).unzip();
+        let (places, writes): (Vec<_>, Vec<_>) = writes_left(batch, first, &attempt).unzip();
         let call = match batch.size.needs_transaction {
             true => transaction(&writes),
             false => Call::Writes { writes, ack: Ack::Global },
@@ -107,18 +108,24 @@ impl Sender {
                 *is_made |= result.is_ok();
                 errors.extend(result.err());
             }
-            match errors.iter().find(|error| error.code != Code::TooOld) {
+            let unknown = errors.iter().find(|error| error.code == Code::Unknown);
+            match unknown.or(errors.iter().find(|error| error.code != Code::TooOld)) {
                 // An import takes only spare capacity, so it waits for that however long it takes.
                 Some(error) if error.code == Code::Overloaded => wait_out(error).await,
                 Some(error) if error.code == Code::Unknown && !may_have_run => may_have_run = true,
-                Some(error) => bail!("{error}"),
+                Some(error) => {
+                    if !may_have_run && attempt.made.is_empty() && !is_made.contains(&true) {
+                        // With nothing to settle, the next run may use any region or token.
+                        self.checkpoint.note_attempt(self.partition, None);
+                        self.checkpoint.save().await?;
+                    }
+                    bail!("{error}")
+                }
                 None if may_have_run && is_made.contains(&false) => {
-                    let found = client.find_in_stream(&request).await.with_context(|| {
-                        format!(
-                            "the cluster has forgotten the ids of some rows, and the stream, which \
-                             says whether they were written, cannot be read ({RESTART_ADVICE})"
-                        )
-                    })?;
+                    let found = client.find_in_stream(&request).await.context(
+                        "the cluster has forgotten the ids of some rows, and the stream, which says \
+                         whether they were written, cannot be read",
+                    )?;
                     is_made.iter_mut().zip(found).for_each(|(it, at)| *it |= at.is_some());
                     break;
                 }
@@ -128,33 +135,6 @@ impl Sender {
         let is_missing = |nth: usize| !is_made[if batch.size.needs_transaction { 0 } else { nth }];
         let all = 0..batch.writes.len();
         Ok(all.filter(|place| !places.binary_search(place).is_ok_and(is_missing)).collect())
-    }
-
-    /// An attempt's writes, with their places in the batch. One that a later write to its entity has
-    /// passed leaves that write's attributes alone, so that the last row still wins.
-    fn writes_left(
-        &self,
-        batch: &Batch,
-        first: u64,
-        Attempt { name, stamp, made }: &Attempt,
-    ) -> impl Iterator<Item = (usize, PlainWrite)> {
-        let left = batch.writes.iter().enumerate().filter(|it| made.binary_search(&it.0).is_err());
-        left.filter_map(move |(place, write)| {
-            let id = RequestId { client: name.clone(), sequence: first + place as u64 };
-            let key = IdempotencyKey { stamp: Some(*stamp), ..IdempotencyKey::new(id, first) };
-            let mut write = PlainWrite { idempotency_key: Some(key), ..write.clone() };
-            let later = made.iter().filter(|it| **it > place).map(|it| &batch.writes[*it]);
-            for passed in later.filter(|it| it.entity == write.entity) {
-                let is_set = |name| passed.changes.iter().any(|it| it.0 == name);
-                write.changes = write.changes.iter().filter(|it| !is_set(it.0)).collect();
-                self.observer.note(&format!(
-                    "two rows of {:?} arrived out of order; its history lacks what the later replaced",
-                    write.entity
-                ));
-            }
-            let has_changes = write.changes.iter().next().is_some();
-            has_changes.then_some((place, write))
-        })
     }
 
     async fn new_stamp(&self) -> Result<Stamp> {
@@ -167,6 +147,25 @@ impl Sender {
             }
         }
     }
+}
+
+/// An attempt's writes, with their places in the batch.
+///
+/// The cluster forgets a client's lowest sequences first. So one entity's writes get falling ones:
+/// in a resend, none can then run while an earlier one is too old to.
+fn writes_left(
+    batch: &Batch,
+    first: u64,
+    Attempt { name, stamp, made }: &Attempt,
+) -> impl Iterator<Item = (usize, PlainWrite)> {
+    let left = batch.writes.iter().enumerate().filter(|it| made.binary_search(&it.0).is_err());
+    let mut sequences = left.clone().map(|(_, write)| &write.entity).zip(first..).into_group_map();
+    left.map(move |(place, write)| {
+        let sequence = sequences.get_mut(&write.entity).and_then(Vec::pop).expect("each has one");
+        let id = RequestId { client: name.clone(), sequence };
+        let key = IdempotencyKey { stamp: Some(*stamp), ..IdempotencyKey::new(id, first) };
+        (place, PlainWrite { idempotency_key: Some(key), ..write.clone() })
+    })
 }
 
 fn new_name() -> Key {

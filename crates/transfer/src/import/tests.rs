@@ -309,3 +309,10 @@ fn a_two_level_parquet_list_is_one_list() {
     let said = read_with(Default::default(), &[("a.parquet", &file.into_inner().unwrap())]);
     assert_eq!(said, [r#"7 bays=String("[1,2]")"#]);
 }
+
+#[test]
+fn numbers_that_are_all_kept_as_text_have_a_note() {
+    for cell in ["1.234,50", "1,234,567", "(12.5)", "12-", "\u{2212}12"] {
+        assert!(csv(format!("id;n\na;{cell}\n"))[0].starts_with(r#"note: column "n" is kept"#));
+    }
+}

@@ -42,6 +42,8 @@ enum Shape {
     UnsignedPower,
     /// As in `1.234,50`, which is a number once the user names its decimal mark.
     NumberWith(DecimalMark),
+    /// As in `(12)` or `12-`, which an accountant reads as negative.
+    OddlySigned,
 }
 
 /// What a column's cells show of its type.
@@ -72,6 +74,9 @@ impl Evidence {
         {
             let mark = MARKS.into_iter().find(|it| shape_with(cell, Some(*it)) != Shape::Text);
             shape = mark.map_or(shape, Shape::NumberWith);
+        }
+        if shape == Shape::Text && without_odd_sign(cell).is_some_and(|it| !is_text(it)) {
+            shape = Shape::OddlySigned;
         }
         self.has_decimal_comma =
             self.has_decimal_comma || (given.is_none() && has_decimal_comma(cell));
@@ -141,7 +146,7 @@ impl Evidence {
         let mark = if uses(DecimalMark::Comma) { DecimalMark::Comma } else { DecimalMark::Point };
         let has_floats = uses(mark) || has(Shape::PowerOfTen);
         let code = self.first(Shape::UnsignedPower).filter(|_| !has_floats);
-        match (self.first(Shape::Text).or(code), &self.doubt) {
+        match (self.first(Shape::Text).or(code).or(self.first(Shape::OddlySigned)), &self.doubt) {
             _ if all(|it| *it == Shape::Text) => Ok(ColumnType::Text),
             _ if has(Shape::Text) && all(|it| matches!(it, Shape::Text | Shape::UnsignedPower)) => {
                 Ok(ColumnType::Text)
@@ -179,6 +184,11 @@ fn has_decimal_comma(cell: &str) -> bool {
     let amount = cell.trim_matches(|it: char| !it.is_ascii_digit() && !"[]".contains(it));
     let is_number = |mark| shape_with(amount, Some(mark)) != Shape::Text;
     amount.contains(',') && is_number(DecimalMark::Comma) && !is_number(DecimalMark::Point)
+}
+
+fn without_odd_sign(cell: &str) -> Option<&str> {
+    let in_brackets = || cell.strip_prefix('(')?.strip_suffix(')');
+    cell.strip_prefix('\u{2212}').or(cell.strip_suffix('-')).or_else(in_brackets)
 }
 
 fn shape_with(cell: &str, given: Option<DecimalMark>) -> Shape {
