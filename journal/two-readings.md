@@ -16,7 +16,7 @@ But an ordinary file must still need no options.
 | A 32-bit 12.3 | Its shortest decimal; its exact value. | The exact value, as before. The shortest would change 1234567954432 to 1234568000000. |
 | `DECIMAL(18,3)` | A float if its values allow; text. | Text, as before, but with a note. Its type would otherwise change from one day's file to the next. |
 
-Some files cannot be told from others. `id,port` followed later by `dest,id` reads as a row whose port is `id`. A cell that is wholly in quotes loses them, even if its writer never quotes, unless `--quotes text` is given. A `Total` row is an entity.
+Some files cannot be told from others. `id,port` followed later by `dest,id` reads as a row whose port is `id`, with a note. A cell that is wholly in quotes loses them, even if its writer never quotes, unless `--quotes text` is given. A `Total` row is an entity.
 
 ## Checks
 

@@ -94,6 +94,7 @@ REFUSED = {
     "joined-in-capitals": ("id,from,to\na,OSL,BGO\nTO,ID,kg\nBGO,b,1\n", "lines 1 and 3"),
     "joined-with-other-names": ("id,from\na,OSL\nid,to\nb,BGO\n", "lines 1 and 3"),
     "title": ("Sorted by:,id\n\nid,kg\na,10\n", "--header-line"),
+    "title-over-years": ("Sorted by:,id\nid,2027\na,1\n", "--header-line"),
     "title-with-no-gap": ("Sorted by;id\nid;port\na;Oslo\n", "--header-line"),
     "row-for-header": ("ID,lang\nc1,en\nc2,id\nc3,fr\n", 'but has "ID", "lang"'),
     "row-for-another-header": ("code,lang\nc2,id\nc3,fr\n", 'but has "code"'),
@@ -119,6 +120,12 @@ def test_files_that_only_resemble_those_need_no_option(load: Importer) -> None:
     assert load("id,lang\nc1,id\nID,en\n") == {"c1": {"lang": "id"}, "ID": {"lang": "en"}}
     assert load('id,at\na,"Kai 1\nOslo, Norway"\n') == {"a": {"at": "Kai 1\nOslo, Norway"}}
     assert load("Depot:,Oslo\n\nid,kg\na,1\n") == {"a": {"kg": 1}}
+
+
+def test_a_slighter_doubt_gets_a_note(load: Importer) -> None:
+    assert load('id\tnote\tn\na\t"x\nb\t6"\t2\n') and "lines 2 to 3" in load.said
+    assert load("id,port\na,Oslo\ndest,id\n") and "line 3 has the key's name" in load.said
+    assert load("id,kg,total\na,1.250,1.250.000\n")["a"]["kg"] == "1.250"
 
 
 def test_a_null_marker_is_no_key(load: Importer) -> None:

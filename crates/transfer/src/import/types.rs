@@ -179,11 +179,14 @@ pub(super) fn is_text(cell: &str) -> bool {
     shape(cell) == Shape::Text
 }
 
-/// Whether it is an amount, perhaps with a unit, whose comma cannot set off thousands.
+/// Whether it is an amount, perhaps with a unit, that is a number only where commas mark decimals.
 fn has_decimal_comma(cell: &str) -> bool {
     let amount = cell.trim_matches(|it: char| !it.is_ascii_digit() && !"[]".contains(it));
     let is_number = |mark| shape_with(amount, Some(mark)) != Shape::Text;
-    amount.contains(',') && is_number(DecimalMark::Comma) && !is_number(DecimalMark::Point)
+    // With three points and no comma, it may be a network address.
+    (amount.contains(',') || amount.matches('.').count() == 2)
+        && is_number(DecimalMark::Comma)
+        && !is_number(DecimalMark::Point)
 }
 
 fn without_odd_sign(cell: &str) -> Option<&str> {

@@ -86,15 +86,16 @@ impl Header {
     }
 
     /// Fails if a later record may be a header too. `columns` has what the rows between them show.
+    /// One that has the key's name, but no other sign of being one, gets a remark.
     pub(super) fn check_is_only_one(
         &self,
         record: &Record,
         columns: &[Evidence],
         options: &ImportOptions,
-    ) -> Result<()> {
+    ) -> Result<Option<String>> {
         let (key, first, line) = (options.key.as_bytes(), self.record.line, record.line);
         if !labels(record).any(|cell| cell.eq_ignore_ascii_case(key)) {
-            return Ok(());
+            return Ok(None);
         }
         let named = || labels(&self.record).filter(|name| !name.is_empty());
         let shared =
@@ -105,10 +106,11 @@ impl Header {
         );
         let own_place = place_of(key, &self.record);
         let is_suspect = |place: usize| {
-            // A title has a label before the key's name, and a header has no numbers.
+            // A title has a label before the key's name, and a header seldom has numbers.
             let may_follow_title = own_place != Some(0)
                 && line - first < SAMPLE_RECORDS as u64
-                && labels(record).all(|cell| utf8(cell).is_ok_and(types::is_text));
+                && (named().any(|name| name.ends_with(b":"))
+                    || labels(record).all(|cell| utf8(cell).is_ok_and(types::is_text)));
             Some(place) == own_place
                 || record.follows_gap
                 || may_follow_title
@@ -120,7 +122,8 @@ impl Header {
             "lines {first} and {line} both name the key, and either may be the header; say which \
              with --header-line, or if both are, save each table as a file of its own"
         );
-        Ok(())
+        Ok((!key.is_empty())
+            .then(|| format!("line {line} has the key's name, but is read as a row")))
     }
 }
 

@@ -41,11 +41,11 @@ impl CsvFile {
                 .note(format!("{shown}: spaces around cells are dropped, as the header has them"));
         }
         let mut columns = Vec::from_iter(names.iter().map(|_| Evidence::default()));
-        let mut remark = file.check_quotes(&header.record, options)?;
+        let (mut on_header, mut on_quotes) = (None, file.check_quotes(&header.record, options)?);
         file.for_each_record(path, options, |record| {
             survey.count_row();
-            header.check_is_only_one(record, &columns, options)?;
-            remark = remark.take().or(file.check_quotes(record, options)?);
+            on_header = on_header.take().or(header.check_is_only_one(record, &columns, options)?);
+            on_quotes = on_quotes.take().or(file.check_quotes(record, options)?);
             let Ok((_, cells)) = file.split(record, options) else { return Ok(()) };
             for (column, cell) in cells {
                 let describe = || format!("{shown}:{} has {:?}", record.line, excerpt(cell));
@@ -59,7 +59,10 @@ impl CsvFile {
             }
             Ok(())
         })?;
-        remark.into_iter().for_each(|remark| survey.note(format!("{shown}: {remark}")));
+        on_header
+            .iter()
+            .chain(&on_quotes)
+            .for_each(|remark| survey.note(format!("{shown}: {remark}")));
         // Commas divide cells where points mark decimals. Another column can only put that in doubt.
         let trusts_points =
             dialect.delimiter == b',' && !columns.iter().any(Evidence::has_decimal_comma);
@@ -111,23 +114,22 @@ impl CsvFile {
         Ok(())
     }
 
-    /// Fails if two stray quotes may have made one cell of several rows. If the delimiters in that
-    /// cell are spaced as in an address, and the file's are not, it only gives a remark.
+    /// Fails if two stray quotes may have made one cell of several rows. If that cell's lines are
+    /// unlike rows, or its delimiters are spaced as in an address, it only gives a remark.
     fn check_quotes(&self, record: &Record, options: &ImportOptions) -> Result<Option<String>> {
         let Dialect { delimiter, is_padded, .. } = self.header.dialect;
-        let cell = record.cell_of_rows(
-            delimiter,
-            self.columns.len()..=self.names().len().max(record.cells.len()),
-        );
+        let rows = self.columns.len()..=self.names().len().max(record.cells.len());
+        let cell_of_rows = record.cell_of_rows(delimiter, rows);
+        let cell = cell_of_rows.or_else(|| record.cell_of_divided_lines(delimiter));
         let (Some(cell), None) = (cell, options.quotes) else { return Ok(None) };
         let doubt = format!(
-            "quotes make one row of lines {} to {}, which look like rows of their own; pass \
+            "quotes make one row of lines {} to {}, which may be rows of their own; pass \
              --quotes text if they are",
             record.line, record.last_line
         );
         let is_spaced = cell.split(|it| *it == delimiter).skip(1).all(|it| it.starts_with(b" "));
         let is_prose = is_spaced && !is_padded && b",;".contains(&delimiter);
-        ensure!(is_prose, "{doubt}, or else --quotes enclose");
+        ensure!(is_prose || cell_of_rows.is_none(), "{doubt}, or else --quotes enclose");
         Ok(Some(doubt))
     }
 

@@ -102,6 +102,13 @@ impl Record {
         self.cells.iter().rposition(|cell| !is_blank(cell)).map_or(0, |last| last + 1)
     }
 
+    /// A cell that has both a line break and the delimiter.
+    pub(super) fn cell_of_divided_lines(&self, delimiter: u8) -> Option<&[u8]> {
+        let mut cells =
+            self.cells.iter().take_while(|_| self.last_line > self.line && !self.runs_on);
+        cells.find(|cell| cell.contains(&delimiter) && cell.iter().any(|it| b"\r\n".contains(it)))
+    }
+
     /// A cell of several lines, most of which would have as many cells as a row if quotes were text.
     pub(super) fn cell_of_rows(&self, delimiter: u8, row: RangeInclusive<usize>) -> Option<&[u8]> {
         if self.last_line == self.line || self.runs_on {
