@@ -184,3 +184,22 @@ def test_an_empty_backup_that_the_retention_outruns_says_so(tmp_path):
         last = trim(old, old.dir / "archive-0")
         assert "has forgotten" in refusal(*words)
         assert meridian("backup", "--check", words[-1])["position"] >= last
+
+
+def test_two_restores_of_one_history_do_not_mix_their_chunks(tmp_path):
+    def overtake(request, forward):
+        """The second restore comes as far as the first has, and is killed."""
+        if request.path.endswith("/stage") and b'"number":1,' in request.body:
+            if second.child:
+                return second.signal(signal.SIGKILL)
+            second.start().child.wait(PATIENCE)
+        return forward()
+
+    with Cluster.alone(tmp_path / "old") as old, Cluster.alone(tmp_path / "new") as new:
+        fill(old)
+        old.run("backup", "--to", tmp_path / "backup")
+        words = "restore", "--from", tmp_path / "backup", "--cluster"
+        with meddled(new, overtake, tmp_path) as file:
+            second = Process([BINARY, *words, file], tmp_path / "second.log")
+            assert "another restore" in refusal(*words, file)
+        assert "error" not in meridian(*words, new.file)

@@ -221,12 +221,12 @@ async fn stage(
         let tuning = Tuning { chunk_bytes: STAGE_BYTES, ..Tuning::default() };
         backup.send(wanted, &tuning, &mut |chunk| Ok(sender.blocking_send(chunk)?))
     });
-    let copies = copies_of(cluster, shard);
+    let (copies, upload) = (copies_of(cluster, shard), rand::random());
     let mut copies = Vec::from_iter(copies.map(|peer| (peer, AdminConnection::default())));
     while let Some(chunk) = chunks.recv().await {
         let send = async |(peer, mut connection): (Peer, AdminConnection)| {
             let to = ArchiveCopy { cluster: cluster.id(), peer };
-            let header = StageHeader { to, history, chunk: ChunkHeader::of(&chunk) };
+            let header = StageHeader { to, history, chunk: ChunkHeader::of(&chunk), upload };
             let (server, body) = (host_of(cluster, peer)?, frame(&header, &chunk.data));
             let sent = connection.post_bytes(server, STAGE_PATH, body, REQUEST_TIMEOUT).await;
             sent.map(|()| (peer, connection)).with_context(|| peer.to_string())

@@ -1,12 +1,14 @@
 //! The stamps that a gateway gives, and those that it lets into the log.
 
 use meridian_model::api::{Ack, Call, Code, IdempotencyKey};
-use meridian_model::{BlockNumber, LogExtent, LogId, LogTime, Position, Region, RequestId, Stamp};
+use meridian_model::{
+    BlockNumber, FormerLog, LogExtent, LogId, LogTime, Position, Region, RequestId, Restore, Stamp,
+};
 use meridian_protocol::{
     AppendResult, CertifierProgress, DenialReason, Message, RegionHealth, RegionMetadata,
 };
 
-use crate::harness::{TestGateway, cluster, metadata, point, progress, set, transact, write};
+use crate::harness::{HUB, TestGateway, cluster, metadata, point, progress, set, transact, write};
 
 const LOG: Option<LogId> = Some(LogId(5));
 
@@ -124,4 +126,30 @@ fn only_a_transaction_may_have_another_regions_stamp_and_nothing_another_cluster
     ] {
         assert_eq!(fate(call.clone(), RegionHealth::Open), expected, "{call:?}");
     }
+}
+
+#[test]
+fn an_id_with_no_stamp_waits_for_a_restores_former_log_however_often_that_is_lost() {
+    let mut gateway = TestGateway::new(cluster(1, 1, 1));
+    let id = RequestId { client: "depot".into(), sequence: 1 };
+    let former = FormerLog::new(&[], vec![(FormerLog::hash_of(&id.client), id.sequence)]);
+    let (entity, changes) = ("a".into(), [("n", None)].into_iter().collect());
+    let idempotency_key = Some(IdempotencyKey::new(id, 0));
+    gateway.call(Call::Write { idempotency_key, entity, changes, ack: Ack::Regional });
+
+    let (restore, mut asks) = (Restore::of_recipe("restore:1,5,9").unwrap(), 0);
+    for fold in 1..=25 {
+        let restore = Some(Box::new(restore));
+        let progress = CertifierProgress { is_imported: true, restore, ..progress(fold, 9) };
+        gateway.hear_hub(progress, metadata(Some(1)));
+        gateway.wait(100);
+        for (_, message) in gateway.tick().all {
+            assert!(!matches!(message, Message::Append { .. }));
+            asks += usize::from(message == Message::AskFormerLog);
+        }
+    }
+    assert_eq!(asks, 3);
+    gateway.hear(HUB, Message::FormerLog(restore, former));
+    gateway.tick();
+    assert_eq!(gateway.ended(), [(1, Some(Code::TooOld))]);
 }

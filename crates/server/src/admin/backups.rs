@@ -1,16 +1,16 @@
 //! The endpoints by which a backup reads a copy of the archive, and a restore fills one.
 //!
-//! Neither keeps any state here. A backup's checkpoint lives as long as its response, and is read
-//! only as fast as that is.
+//! A backup's checkpoint lives as long as its response, and is read only as fast as that is.
 
+use std::collections::BTreeMap;
 use std::io;
-use std::sync::Arc;
+use std::sync::{Arc, Mutex};
 
 use axum::body::Body;
 use axum::extract::{DefaultBodyLimit, State};
 use axum::http::StatusCode;
 use axum::routing::post;
-use axum::{Json, Router};
+use axum::{Extension, Json, Router};
 use bytes::{Buf, Bytes, BytesMut};
 use futures_util::stream::try_unfold;
 use meridian_model::{ClusterId, Peer, Position, RestoredHistory, StoreKind};
@@ -53,6 +53,9 @@ pub struct StageHeader {
     pub to: ArchiveCopy,
     pub history: RestoredHistory,
     pub chunk: ChunkHeader,
+    /// Drawn for each sending. Two backups of one history may divide it into different chunks.
+    #[serde(default)]
+    pub upload: u64,
 }
 
 impl ChunkHeader {
@@ -89,10 +92,15 @@ pub fn take_frame<T: DeserializeOwned>(
 
 type Unfinished = Option<Box<dyn Checkpoint>>;
 type Refusal = (StatusCode, String);
+/// The [upload](StageHeader::upload) that each copy began last. Its lock is held while a chunk is staged.
+type Uploads = Arc<Mutex<BTreeMap<Peer, Arc<Mutex<u64>>>>>;
 
 pub(super) fn routes() -> Router<Arc<Admin>> {
     let stage = post(stage).layer(DefaultBodyLimit::max(2 * STAGE_BYTES));
-    Router::new().route(PULL_PATH, post(pull)).route(STAGE_PATH, stage)
+    Router::new()
+        .route(PULL_PATH, post(pull))
+        .route(STAGE_PATH, stage)
+        .layer(Extension(Uploads::default()))
 }
 
 async fn pull(
@@ -119,12 +127,27 @@ fn next_frame(mut checkpoint: Box<dyn Checkpoint>) -> Result<(Vec<u8>, Unfinishe
     Ok((frame(&ChunkHeader::of(&chunk), &chunk.data), (!chunk.last).then_some(checkpoint)))
 }
 
-async fn stage(admin: State<Arc<Admin>>, mut body: BytesMut) -> Result<Json<()>, Refusal> {
-    let Ok(Some((StageHeader { to, history, chunk }, data))) = take_frame(&mut body) else {
+async fn stage(
+    admin: State<Arc<Admin>>,
+    uploads: Extension<Uploads>,
+    mut body: BytesMut,
+) -> Result<Json<()>, Refusal> {
+    let Ok(Some((StageHeader { to, history, chunk, upload }, data))) = take_frame(&mut body) else {
         return Err((StatusCode::BAD_REQUEST, "the body is not a chunk of a backup".into()));
     };
     let inbox = inbox_of(&admin, to)?;
-    on_store(&inbox, move |store| store.stage(history, &chunk.with(data))).await.map(Json)
+    let current = Arc::clone(uploads.lock().expect("no holder panics").entry(to.peer).or_default());
+    let is_staged = on_store(&inbox, move |store| {
+        let mut current = current.lock().expect("no holder panics");
+        if chunk.number > 0 && *current != upload {
+            return Ok(false);
+        }
+        *current = upload;
+        store.stage(history, &chunk.with(data)).map(|()| true)
+    });
+    let replaced =
+        || (StatusCode::CONFLICT, "another restore has begun there, or it has restarted".into());
+    is_staged.await?.then_some(Json(())).ok_or_else(replaced)
 }
 
 fn inbox_of(
