@@ -3,7 +3,7 @@
 use meridian_flow::Grant;
 use meridian_model::api::{Ack, Call, Code};
 use meridian_model::*;
-use meridian_protocol::{CertifierProgress, RegionMetadata};
+use meridian_protocol::{CertifierProgress, RegionHealth, RegionMetadata};
 
 use crate::harness::*;
 
@@ -20,4 +20,18 @@ fn a_write_that_waits_for_an_index_can_be_refused_before_the_first_tick() {
     }
     gateway.hear_hub(progress(1, 1), RegionMetadata { epoch: Epoch(1), ..metadata(Some(1)) });
     assert!(gateway.ended().contains(&(2, Some(Code::Overloaded))));
+}
+
+#[test]
+#[should_panic(expected = "a new stamp is older than the log")]
+fn a_stamp_is_not_taken_from_a_hub_that_is_still_replaying() {
+    let mut gateway = TestGateway::new(cluster(1, 1, 1));
+    let starting = RegionMetadata { health: RegionHealth::Starting, ..metadata(Some(1)) };
+    gateway.hear_hub(progress(1, 1), starting);
+    gateway.call(Call::Stamp);
+    gateway.hear_hub(progress(9, 900), metadata(Some(2)));
+    gateway.wait(100);
+    gateway.tick();
+    let stamp = gateway.result().unwrap().unwrap().stamp.unwrap();
+    assert_eq!(stamp.extent.position, Position(900), "a new stamp is older than the log");
 }
