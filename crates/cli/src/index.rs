@@ -1,16 +1,27 @@
 //! `meridian index`: changes which attributes can be searched, by building a new index beside the old.
 
 use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::time::Duration;
 
-use anyhow::{Result, ensure};
+use anyhow::{Context as _, Result, ensure};
 use clap::builder::{PossibleValuesParser, TypedValueParser};
+use meridian_admin::{ClusterStatus, wait_for};
+use meridian_client::{Client, Config};
+use meridian_model::api::Call;
 use meridian_model::cluster::ShardSet;
-use meridian_model::{Attributes, IndexKind, Name, StoreKind};
+use meridian_model::{
+    Attributes, Cluster, Condition, Field, IndexKind, LogTime, Name, Region, StoreKind, Test,
+    Transaction,
+};
+use meridian_protocol::timing::INDEX_LEASE;
 use serde_json::json;
 
 use crate::attributes::listed_name;
 use crate::context::{Exit, GlobalArgs};
 use crate::reshard::replace_sets;
+
+const FENCE_TIMEOUT: Duration = Duration::from_secs(60);
 
 #[derive(clap::Subcommand)]
 pub(crate) enum IndexCommand {
@@ -60,6 +71,9 @@ pub(crate) async fn run(context: &GlobalArgs, command: IndexCommand) -> Result<E
         };
         let cluster = replace_sets(cluster, &wanted).await?;
         context.remember(&cluster);
+        fence_stale_gateways(&cluster).await.context(
+            "the index serves, but a gateway that does not answer may not know; run this again",
+        )?;
         cluster.attributes().clone()
     };
     let lists = IndexKind::ALL.map(|kind| (kind.name(), attributes.with(kind)));
@@ -69,6 +83,36 @@ pub(crate) async fn run(context: &GlobalArgs, command: IndexCommand) -> Result<E
     });
     context.print(&json!({"indexes": BTreeMap::from(lists)}), &lines.concat());
     Ok(Exit::Success)
+}
+
+/// A gateway that has missed the switch would search the old index. So once its lease has run out, the
+/// log is taken to a new position, which that gateway cannot reach without learning so.
+async fn fence_stale_gateways(cluster: &Arc<Cluster>) -> Result<()> {
+    let status = ClusterStatus::take(cluster).await;
+    let has_switched = |host: usize| {
+        status.nodes[host].as_ref().is_ok_and(|node| node.configuration >= cluster.version())
+    };
+    let gateways = cluster.regions().flat_map(|region| cluster.gateways(region));
+    if gateways.filter_map(|gateway| cluster.host(gateway)).all(has_switched) {
+        return Ok(());
+    }
+    let switched = log_time(&status).context("no upgraded hub answers")?;
+    let has_lapsed = |now: &ClusterStatus| log_time(now) > Some(switched + INDEX_LEASE);
+    // An empty log has nothing to find, and its first entry may yet be a restore.
+    if wait_for(cluster, FENCE_TIMEOUT, has_lapsed).await?.head().0 > 0 {
+        // Whatever its verdict, it takes a position, and writes nothing.
+        let any = Field { entity: "index".into(), attribute: "switched".into() };
+        let conditions = vec![Condition::Test(any, Test::Absent)];
+        let transaction = Transaction { conditions, ..Transaction::default() };
+        let client = Client::new(Config::for_cluster(cluster, Region(0)).timeout(FENCE_TIMEOUT));
+        client.call(Call::Transact { idempotency_key: None, transaction }).await?;
+    }
+    Ok(())
+}
+
+fn log_time(status: &ClusterStatus) -> Option<LogTime> {
+    let hubs = status.cluster.regions().flat_map(|region| status.hubs(region));
+    hubs.filter_map(|hub| Some(hub.logged?.time)).max()
 }
 
 impl IndexCommand {

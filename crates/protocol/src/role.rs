@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use meridian_model::cluster::Amendment;
 use meridian_model::{
-    Cluster, Date, Epoch, FoldNumber, Index, Instant, Lane, LogId, Origin, Peer, Position,
+    Cluster, Date, Epoch, FoldNumber, Index, Instant, Lane, LogId, LogTime, Origin, Peer, Position,
 };
 use serde::{Deserialize, Serialize};
 
@@ -68,6 +68,9 @@ pub enum Input {
     DateStepped(DateStep),
     /// The node has taken up this configuration. It may have skipped some versions.
     Configured(Arc<Cluster>),
+    /// The last configuration is known to have every change that the log made until this time, and may
+    /// lack any later one. A role that is never told so takes its configuration to be fixed.
+    ConfirmedThrough(LogTime),
     /// The merger's leader commits this, if it keeps the rules. Any other role ignores it.
     Amend(Amendment),
     Tick,

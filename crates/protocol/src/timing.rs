@@ -1,4 +1,5 @@
-//! The intervals that roles share. All but [`VOUCH_TIMEOUT`] affect only latency and liveness.
+//! The intervals that roles share. All but [`VOUCH_TIMEOUT`] and [`INDEX_LEASE`] affect only latency
+//! and liveness.
 
 use std::time::Duration;
 
@@ -23,3 +24,8 @@ pub const PROBE_INTERVAL: Duration = Duration::from_secs(1);
 /// A stripe replica's word for a store lapses once it has been silent for this long, since it may have
 /// been put back to an older disk.
 pub const VOUCH_TIMEOUT: Duration = Duration::from_secs(5);
+
+/// A gateway goes by its configuration's indexes until the log's time is this far past the last that they
+/// were [confirmed](crate::Input::ConfirmedThrough) for. A change of indexes that cannot reach some
+/// gateway waits this out.
+pub const INDEX_LEASE: Duration = Duration::from_secs(5);

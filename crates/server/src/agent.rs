@@ -54,6 +54,9 @@ pub(crate) async fn run(supervisor: &mut Supervisor, repair_after: Duration) -> 
             match effect {
                 AgentEffect::Send(to, message) => admin.transport.tell(to, message),
                 AgentEffect::Adopt(cluster) => supervisor.adopt(cluster).await?,
+                AgentEffect::Confirm(role, time) => {
+                    _ = admin.offer(role, Input::ConfirmedThrough(time))
+                }
                 AgentEffect::Command(role, command) => _ = admin.command(role, command),
                 AgentEffect::Amend(hub, amendment) => _ = admin.offer(hub, Input::Amend(amendment)),
                 AgentEffect::Discard(role) => supervisor.discard(role).await?,

@@ -10,7 +10,7 @@ use std::time::Duration;
 use meridian_model::cluster::{
     Amendment, Configuration, Membership, RoleName, SetStage, Stage, Version,
 };
-use meridian_model::{Cluster, FoldNumber, Instant, Peer};
+use meridian_model::{Cluster, FoldNumber, Instant, LogTime, Peer};
 use meridian_protocol::{AdminCommand, BootId};
 use serde::{Deserialize, Serialize};
 
@@ -65,6 +65,8 @@ pub enum AgentEffect {
     Send(usize, NodeMessage),
     /// Save this configuration, start and stop roles by it, and give it to the others.
     Adopt(Arc<Cluster>),
+    /// See [`Input::ConfirmedThrough`](meridian_protocol::Input::ConfirmedThrough).
+    Confirm(Peer, LogTime),
     Command(Peer, AdminCommand),
     Amend(Peer, Amendment),
     Discard(RoleName),
@@ -80,6 +82,8 @@ pub struct Agent {
     census: Census,
     /// Idle unless that is the [steward's](Census::steward).
     steward: Steward,
+    /// At the last step.
+    version: Version,
     confirmation: Confirmation,
     is_confirmed: bool,
     last_polled: Instant,
@@ -96,6 +100,7 @@ impl Agent {
             linger: LINGER,
             census,
             steward,
+            version: Version::default(),
             confirmation: Confirmation::default(),
             is_confirmed: false,
             last_polled: now,
@@ -118,8 +123,10 @@ impl Agent {
         messages: Vec<(usize, NodeMessage)>,
         effects: &mut Vec<AgentEffect>,
     ) {
-        // It may have adopted the version of the last polls since.
-        self.confirm(cluster);
+        // The last polls may have been of the version that it has adopted since.
+        if std::mem::replace(&mut self.version, cluster.version()) != cluster.version() {
+            self.confirm(cluster, effects);
+        }
         let own = NodeReport {
             version: cluster.version(),
             is_unconfirmed: !self.is_confirmed,
@@ -202,7 +209,7 @@ impl Agent {
             NodeMessage::Poll { boot, asked, version, attestation } => {
                 self.last_polled = now;
                 self.confirmation.hear(from, version, attestation);
-                self.confirm(cluster);
+                self.confirm(cluster, effects);
                 let report = Box::new(own.clone());
                 effects.push(AgentEffect::Send(from, NodeMessage::Report { boot, asked, report }));
             }
@@ -224,7 +231,12 @@ impl Agent {
         }
     }
 
-    fn confirm(&mut self, cluster: &Cluster) {
+    fn confirm(&mut self, cluster: &Cluster, effects: &mut Vec<AgentEffect>) {
+        let tell =
+            |role| Some(AgentEffect::Confirm(role, self.confirmation.through(cluster, role)?));
+        // Before any newer configuration is adopted, of which this says nothing.
+        let at = effects.iter().take_while(|it| !matches!(it, AgentEffect::Adopt(_))).count();
+        effects.splice(at..at, cluster.hosted_by(self.me).filter_map(tell));
         self.is_confirmed |= self.confirmation.confirms(cluster, cluster.region_of(self.me));
     }
 

@@ -6,7 +6,7 @@
 use std::collections::BTreeMap;
 
 use meridian_model::cluster::{RoleName, Version};
-use meridian_model::{Cluster, LogTime, Region};
+use meridian_model::{Cluster, LogTime, Peer, Region, StoreKind};
 use serde::{Deserialize, Serialize};
 
 use crate::NodeReport;
@@ -53,6 +53,25 @@ impl Confirmation {
     /// It takes most of the region's hubs, since any one may have been paused or cut off for long.
     pub(crate) fn confirms(&self, cluster: &Cluster, region: Region) -> bool {
         2 * self.of(cluster, region).filter(|it| it.is_recent()).count() > cluster.lanes().len()
+    }
+
+    /// Through which time this role may rely on the configuration. `None` if there is nothing to tell it.
+    pub(crate) fn through(&self, cluster: &Cluster, role: Peer) -> Option<LogTime> {
+        // Deleting can wait for most hubs, and for their upgrade. A search cannot.
+        let (hubs, unstated) = match role {
+            Peer::Store { kind: StoreKind::Archive | StoreKind::Stream, .. } => {
+                (cluster.lanes().len() / 2 + 1, None)
+            }
+            Peer::Gateway { .. } => (1, Some(LogTime::NEVER)),
+            _ => return None,
+        };
+        let mut times = Vec::from_iter(self.of(cluster, role.region()).filter_map(|it| match it {
+            Attestation::Unstated => unstated,
+            Attestation::Unknown => None,
+            Attestation::Through { time, .. } => Some(time),
+        }));
+        times.sort_unstable();
+        times.into_iter().nth_back(hubs - 1)
     }
 
     /// Those of this very version. A later one than a hub's may be from a lost branch of the log.

@@ -10,7 +10,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use meridian_model::codec::DecodeError;
 use meridian_model::query::{Query, QueryAnswer, QueryError};
-use meridian_model::{Buckets, FoldNumber, Position, RestoredHistory, StoreKind, Write};
+use meridian_model::{Buckets, FoldNumber, LogTime, Position, RestoredHistory, StoreKind, Write};
 use meridian_protocol::records::{FeedBatch, Watermark};
 
 use crate::{Dataset, QueryMeter, ReplayedHistory, Result, ScrubThrottle, StoreError};
@@ -53,6 +53,10 @@ pub trait Store: Send + Sync {
     fn compact(&self, _retention: Option<Duration>) -> Result<bool> {
         Ok(false)
     }
+
+    /// The retention may have been lifted after this time, so nothing ages any further. It waits for
+    /// nothing.
+    fn limit_ageing(&self, _through: LogTime) {}
 
     /// Whether it is closed to those who read it directly, as SQL does. `None` if nobody can.
     fn is_disputed(&self) -> Option<bool> {

@@ -5,19 +5,34 @@ use std::fs;
 use std::path::PathBuf;
 use std::process::{Command, Stdio};
 use std::sync::Arc;
+use std::time::Duration;
 
 use meridian_admin::{ClusterStatus, fetch_configuration, http, wait_for};
-use meridian_lab::local::Port;
+use meridian_lab::local::{FaultKind, FaultSpec, LocalCluster, LocalOptions, Port};
 use meridian_model::cluster::{ClusterFile, NodeConfig};
-use meridian_model::{Cluster, ClusterId, Edition};
-use serde_json::Value;
+use meridian_model::{Cluster, ClusterId, Edition, Region};
+use serde_json::{Value, json};
 use tempfile::TempDir;
 
 use crate::harness::{
-    DemoProcess, RunningCommand, TIMEOUT, complete, eventually, free_machine, meridian, run,
+    DemoProcess, HttpGateway, RunningCommand, TIMEOUT, complete, eventually, free_machine,
+    meridian, run,
 };
 
 const EVERYTHING: &str = "gateway hub stripe/0 kv/0 index/0 archive/0 stream/0";
+
+/// In the oldest edition, since none of this may wait for an upgrade to be finished.
+fn one_region(roles: &[&str]) -> ClusterFile {
+    let hubs = roles.iter().filter(|it| it.contains("hub")).count();
+    let node = |(nth, roles): (usize, &&str)| NodeConfig {
+        name: format!("n{nth}"),
+        region: "east".into(),
+        roles: roles.split_whitespace().map(|it| it.to_owned().try_into().unwrap()).collect(),
+        ..NodeConfig::default()
+    };
+    let (nodes, edition) = (roles.iter().enumerate().map(node).collect(), Edition::OLDEST);
+    ClusterFile { nodes, edition, ..ClusterFile::compact(ClusterId(1), &["east"], hubs as u8, 1) }
+}
 
 /// One region, whose nodes are started and stopped by number.
 struct Site {
@@ -28,22 +43,14 @@ struct Site {
 }
 
 impl Site {
-    /// In the oldest edition, since none of this may wait for an upgrade to be finished.
     async fn found(roles: &[&str]) -> Self {
-        let hubs = roles.iter().filter(|it| it.contains("hub")).count();
-        let ports =
-            Vec::from_iter(roles.iter().map(|_| [""; 2].map(|it| Port::reserve(it).unwrap())));
-        let node = |(nth, roles): (usize, &&str)| NodeConfig {
-            name: format!("n{nth}"),
-            region: "east".into(),
-            api: ports[nth][0].address.to_string(),
-            peer: ports[nth][1].address.to_string(),
-            roles: roles.split_whitespace().map(|it| it.to_owned().try_into().unwrap()).collect(),
-            ..NodeConfig::default()
-        };
-        let (nodes, edition) = (roles.iter().enumerate().map(node).collect(), Edition::OLDEST);
-        let compact = ClusterFile::compact(ClusterId(1), &["east"], hubs as u8, 1);
-        let cluster = Arc::new(Cluster::new(ClusterFile { nodes, edition, ..compact }).unwrap());
+        let mut file = one_region(roles);
+        let ports = Vec::from_iter(file.nodes.iter_mut().map(|node| {
+            let ports = [(); 2].map(|()| Port::reserve("").unwrap());
+            [node.api, node.peer] = ports.each_ref().map(|it| it.address.to_string());
+            ports
+        }));
+        let cluster = Arc::new(Cluster::new(file).unwrap());
         let root = tempfile::tempdir().unwrap();
         fs::write(root.path().join("cluster.toml"), cluster.to_toml()).unwrap();
         let mut site = Self { running: BTreeMap::new(), cluster, root, _ports: ports };
@@ -157,4 +164,61 @@ async fn a_node_that_reaches_no_other_holds_up_no_change() {
     complete(demo.root.path(), &format!("node add east={machine} --spare")).await;
     demo.fault("cut east-4");
     assert_eq!(demo.command("retention set 30d")["retention_s"], 30 * 86_400);
+}
+
+/// One region, whose links can be cut.
+async fn linked(roles: &[&str]) -> (LocalCluster, TempDir) {
+    let dir = tempfile::tempdir().unwrap();
+    let options = LocalOptions::new(env!("CARGO_BIN_EXE_meridian"), dir.path());
+    (LocalCluster::start(one_region(roles), options).await.unwrap(), dir)
+}
+
+fn fault(kind: FaultKind, target: &str) -> FaultSpec {
+    FaultSpec { kind, target: target.into(), ms: None }
+}
+
+#[tokio::test]
+async fn an_archive_that_has_not_heard_that_the_retention_is_lifted_deletes_nothing_newer() {
+    let (local, dir) =
+        linked(&["hub", "gateway stripe/0 kv/0 index/0 stream/0", "archive/0"]).await;
+    let gateway = HttpGateway(local.cluster().nodes()[1].api.clone());
+    complete(dir.path(), "retention set 1s").await;
+    let saved = dir.path().join("n2/configuration");
+    eventually("the archive's node has it", async || fs::metadata(&saved).ok()).await;
+    local.inject(&fault(FaultKind::CutLink, "n0:n2")).await.unwrap();
+    complete(dir.path(), "retention set forever").await;
+    for step in 0..3 {
+        gateway.ok("write", json!({"entity": "crate/1", "set": {"step": step}})).await;
+    }
+    let time = |status: &ClusterStatus| Some(status.hubs(Region(0)).next()?.logged?.time);
+    // Each start saves, and each save is followed by any trim that is due.
+    for _ in 0..3 {
+        local.undo(&local.inject(&fault(FaultKind::Kill, "n2")).await.unwrap()).await.unwrap();
+        let is_up =
+            |it: &ClusterStatus| it.is_complete() && it.roles().all(|it| it.1.is_refilled());
+        let expiry = time(&local.wait_for(is_up).await.unwrap()).unwrap() + Duration::from_secs(2);
+        local.wait_for(|status| time(status) > Some(expiry)).await.unwrap();
+    }
+    let history = gateway.ok("history", json!({"entity": "crate/1", "latest": true})).await;
+    assert_eq!(history["changes"].as_array().unwrap().len(), 3, "{history}");
+}
+
+#[tokio::test]
+async fn a_gateway_that_has_missed_an_index_does_not_search_the_old_one() {
+    let (local, dir) =
+        linked(&["hub", "gateway stripe/0 kv/0 index/0 archive/0 stream/0", "gateway"]).await;
+    let [current, stale] = [1, 2].map(|it| HttpGateway(local.cluster().nodes()[it].api.clone()));
+    complete(dir.path(), "index add description --kind text").await;
+    stale.ok("write", json!({"entity": "crate/1", "set": {"notes": "frozen fish"}})).await;
+    stale.get("crate/1", "notes").await;
+    let cut = local.inject(&fault(FaultKind::CutLink, "n0:n2")).await.unwrap();
+    let pause = local.inject(&fault(FaultKind::Pause, "n2")).await.unwrap();
+    complete(dir.path(), "index add notes --kind text").await;
+    let found = current.ok("search", json!({"text": "fish", "latest": true})).await;
+    local.undo(&pause).await.unwrap();
+    let again = json!({"text": "fish", "bookmark": found["bookmark"], "timeout_ms": 2000});
+    let (code, answer) = stale.call("search", &again).await;
+    assert!([503, 504].contains(&code), "{answer}");
+    local.undo(&cut).await.unwrap();
+    assert_eq!(stale.ok("search", again).await["entities"], json!(["crate/1"]));
 }

@@ -99,6 +99,10 @@ impl RegionState {
         self.date() > Some(date)
     }
 
+    pub(super) fn time(&self) -> LogTime {
+        self.progress.0.time
+    }
+
     pub(super) fn date(&self) -> Option<Date> {
         self.progress.0.date
     }

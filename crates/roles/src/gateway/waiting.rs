@@ -91,6 +91,9 @@ impl Gateway {
             self.has_early_bookmark = true;
             return Ok(None);
         }
+        if self.await_indexes(task) {
+            return Ok(None);
+        }
         match at {
             At::Exactly(position) | At::AtLeast(position) if !is_known => Err(Error::invalid(
                 format!("position {position} is in the future; the log ends at {known}"),

@@ -5,7 +5,8 @@ use std::collections::BTreeSet;
 use meridian_model::api::{At, Call, Code, Reply};
 use meridian_model::cluster::{Change, RoleName, SetPlan};
 use meridian_model::query::{EntityState, KeyFilter, Ordinal, QueryAnswer, QueryError, Search};
-use meridian_model::{Attributes, Cluster, Position, StoreKind};
+use meridian_model::{Attributes, Cluster, LogTime, Position, StoreKind};
+use meridian_protocol::timing::INDEX_LEASE;
 use meridian_protocol::{Input, Role};
 
 use crate::harness::*;
@@ -109,5 +110,26 @@ fn events_that_the_new_stream_lacks_come_from_the_old_one() {
             switch.gateway.answer(&asked, 30, answer);
         }
         assert_eq!(switch.gateway.ended(), [ending]);
+    }
+}
+
+#[test]
+fn only_a_search_that_a_later_index_could_answer_otherwise_waits_for_the_hubs_word() {
+    let equals =
+        |name: &str| Search { equals: vec![(name.into(), "x".into())], ..Search::default() };
+    let words = Search { text: "fish".into(), ..Search::default() };
+    for (search, waits) in [(words, true), (equals("colour"), true), (equals("status"), false)] {
+        let (mut gateway, mut progress) = (TestGateway::new(cluster(1, 1, 1)), progress(1, 30));
+        progress.time = LogTime::ZERO + 2 * INDEX_LEASE;
+        gateway.hear_hub(progress, metadata(None));
+        let confirm = |gateway: &mut TestGateway, time| {
+            gateway.role.step(gateway.now, Input::ConfirmedThrough(time), &mut Vec::new());
+        };
+        let goes_on = |it: &mut TestGateway| it.tick().queries.len() + it.ended().len() > 0;
+        confirm(&mut gateway, LogTime::ZERO);
+        gateway.call(Call::Search { search, limit: 1, page: None, at: At::Recent });
+        assert_eq!(goes_on(&mut gateway), !waits);
+        confirm(&mut gateway, LogTime::ZERO + INDEX_LEASE);
+        assert_eq!(goes_on(&mut gateway), waits);
     }
 }

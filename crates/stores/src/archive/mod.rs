@@ -129,6 +129,8 @@ struct ArchiveState {
     date: Date,
     /// The log time of the last write, if that has been applied since it was opened.
     written: Option<LogTime>,
+    /// See [`Store::limit_ageing`].
+    ages_through: Option<LogTime>,
     /// The log time at which the last save began.
     save_began: LogTime,
     unsaved_bytes: usize,
@@ -423,6 +425,10 @@ impl Store for Archive {
         } else {
             writer.remove_orphans(&*self.blobs, &[postings::FOLDER])
         }
+    }
+
+    fn limit_ageing(&self, through: LogTime) {
+        lock(&self.live).ages_through = Some(through);
     }
 
     fn compact(&self, retention: Option<Duration>) -> Result<bool> {

@@ -218,6 +218,8 @@ struct SharedProgress {
     held: Option<Position>,
     /// The cluster's retention, as of the last [`Store::compact`].
     max_age: Option<Duration>,
+    /// See [`Store::limit_ageing`].
+    ages_through: Option<LogTime>,
 }
 
 #[derive(Default)]
@@ -288,7 +290,9 @@ impl<S: Schema> EngineStore<S> {
     fn apply_step(&self, first: FoldNumber, batches: &[FeedBatch], ends_fold: bool) -> Result<()> {
         let (mut writer, schema) = (lock(&self.writer), read(&self.schema));
         let schema = schema.as_ref().expect("nothing is applied half way through a restore");
-        let SharedProgress { held, max_age, .. } = *lock(&self.progress);
+        let SharedProgress { held, max_age, ages_through, .. } = *lock(&self.progress);
+        let now = batches.iter().map(|batch| batch.time).fold(writer.header.time, LogTime::max);
+        let max_age = max_age.map(|age| age.saturating_add(now - ages_through.unwrap_or(now)));
         let (tuning, horizon) = (&self.spec.tuning.limited_to(max_age), writer.header.horizon());
         let held = held.filter(|_| schema.can_hold_horizon());
         // A replay's floor may be ahead of it.
@@ -397,6 +401,10 @@ impl<S: Schema> Store for EngineStore<S> {
     fn wants_compaction(&self) -> bool {
         self.save_urgency() == SaveUrgency::NotNeeded
             && read(&self.schema).as_ref().is_some_and(S::wants_compaction)
+    }
+
+    fn limit_ageing(&self, through: LogTime) {
+        lock(&self.progress).ages_through = Some(through);
     }
 
     fn compact(&self, retention: Option<Duration>) -> Result<bool> {

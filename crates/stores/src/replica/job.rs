@@ -9,7 +9,7 @@ use bytes::Bytes;
 use meridian_flow::Usage;
 use meridian_model::query::{Query, QueryAnswer, QueryBudget, QueryError};
 use meridian_model::{
-    Attributes, Buckets, Peer, Position, RestoredHistory, StoreKind, codec, limits,
+    Attributes, Buckets, LogTime, Peer, Position, RestoredHistory, StoreKind, codec, limits,
 };
 use meridian_protocol::planted::Bug;
 use meridian_protocol::records::{FeedBatch, Watermark};
@@ -100,7 +100,7 @@ pub(super) enum JobKind {
     SetDisputed(bool),
     Save,
     /// With the retention.
-    Compact(Option<std::time::Duration>),
+    Compact(Option<Duration>, LogTime),
     Answer {
         class: JobClass,
         requests: Vec<WaitingQuery>,
@@ -226,7 +226,7 @@ impl StoreJob {
             | JobKind::Restore { .. }
             | JobKind::Replay(_) => JobClass::Apply,
             JobKind::Save => JobClass::Save,
-            JobKind::Compact(_) => JobClass::Compact,
+            JobKind::Compact(..) => JobClass::Compact,
             JobKind::Answer { class, .. } => *class,
             JobKind::AnswerCostly { request, .. } => JobClass::Costly(request.budget),
             JobKind::Digest { .. } => JobClass::Digest,
@@ -292,11 +292,14 @@ impl StoreJob {
                 store.save()?;
                 JobOutcome::Saved { mark: store.saved(), urgency: store.save_urgency() }
             }
-            JobKind::Compact(retention) => match store.compact(retention) {
-                // It is tried again after the next save.
-                Err(StoreError::Unreadable(_)) => JobOutcome::Compacted { has_more: false },
-                stepped => JobOutcome::Compacted { has_more: stepped? },
-            },
+            JobKind::Compact(retention, confirmed) => {
+                store.limit_ageing(confirmed);
+                match store.compact(retention) {
+                    // It is tried again after the next save.
+                    Err(StoreError::Unreadable(_)) => JobOutcome::Compacted { has_more: false },
+                    stepped => JobOutcome::Compacted { has_more: stepped? },
+                }
+            }
             JobKind::Answer { class, requests, usage } => {
                 let mut left = Vec::new();
                 replies = answer(store, (class, usage), requests, &mut left)?;

@@ -34,7 +34,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use meridian_model::query::Query;
 use meridian_model::{
-    Attributes, Cluster, FoldNumber, Index, Instant, Lane, LogId, Name, Peer, Position,
+    Attributes, Cluster, FoldNumber, Index, Instant, Lane, LogId, LogTime, Name, Peer, Position,
     RestoredHistory, StoreKind,
 };
 use meridian_protocol::disk::TapeId;
@@ -110,6 +110,8 @@ pub struct StoreReplica {
     compacting: bool,
     wants_compaction: bool,
     retention: Option<Duration>,
+    /// See [`Input::ConfirmedThrough`].
+    retention_holds_through: LogTime,
     held: bool,
     low_on_disk: bool,
     stranded_since: Option<Instant>,
@@ -246,6 +248,7 @@ impl StoreReplica {
             compacting: false,
             wants_compaction: false,
             retention: cluster.retention(),
+            retention_holds_through: LogTime::NEVER,
             held: false,
             low_on_disk: false,
             stranded_since: None,
@@ -528,7 +531,8 @@ impl StoreReplica {
         self.save_if(self.urgency >= SaveUrgency::Due || is_wanted);
         if self.wants_compaction && !self.compacting && !self.is_stopped() {
             (self.compacting, self.wants_compaction) = (true, false);
-            self.jobs.push(StoreJob(JobKind::Compact(self.retention)));
+            self.jobs
+                .push(StoreJob(JobKind::Compact(self.retention, self.retention_holds_through)));
         }
     }
 
@@ -570,15 +574,20 @@ impl Role for StoreReplica {
             Input::Disconnected(peer) => self.follower.on_disconnected(peer),
             Input::LowOnDisk(low_on_disk) => self.low_on_disk = low_on_disk,
             Input::Configured(cluster) => {
-                self.wants_compaction |=
-                    self.kind == StoreKind::Stream && self.retention != cluster.retention();
-                self.retention = cluster.retention();
+                if std::mem::replace(&mut self.retention, cluster.retention()) != self.retention {
+                    self.retention_holds_through = LogTime::ZERO;
+                    self.wants_compaction |= self.kind == StoreKind::Stream;
+                }
                 self.is_being_built = cluster.is_being_built(self.me);
                 self.attributes = Arc::new(cluster.attributes().clone());
                 self.siblings = cluster.siblings(self.me);
                 self.archives = replayer::archives_of(&cluster, self.me);
                 self.replayer.iter_mut().for_each(|it| it.set_donors(&self.archives));
                 self.partners = cluster.seeding_partners(self.me);
+            }
+            Input::ConfirmedThrough(time) => {
+                self.retention_holds_through = time;
+                self.wants_compaction |= self.kind == StoreKind::Stream && self.retention.is_some();
             }
             Input::Amend(_)
             | Input::Admin(_)

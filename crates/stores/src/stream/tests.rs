@@ -350,8 +350,13 @@ fn such_a_copy_on_a_real_disk_agrees_with_its_donor() {
 
 #[test]
 fn the_clusters_retention_shortens_its_own_down_to_five_minutes() {
-    for (retention, kept_minutes) in [(None, 60), (Some(90), 60), (Some(20), 20), (Some(1), 5)] {
+    let known_throughout = [(None, 60), (Some(90), 60), (Some(20), 20), (Some(1), 5)];
+    let known_in_part = [((Some(20), 30), 90), ((Some(20), 60), 0)];
+    for ((retention, kept_minutes), known_minutes) in
+        known_throughout.map(|it| (it, 100)).into_iter().chain(known_in_part)
+    {
         let store = open(Medium::Memory(&MemoryDisk::default()), 8 << 10, 1 << 30);
+        store.limit_ageing(meridian_model::LogTime::ZERO + Duration::from_mins(known_minutes));
         store.compact(retention.map(Duration::from_mins)).unwrap();
         for minute in 1..=100 {
             let time = meridian_model::LogTime::ZERO + Duration::from_mins(minute);

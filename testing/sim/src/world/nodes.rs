@@ -209,6 +209,7 @@ impl World {
         match effect {
             _ if !self.is_up(node) => {}
             AgentEffect::Send(to, message) => self.tell(node, to, message),
+            AgentEffect::Confirm(role, time) => give(self, role, Input::ConfirmedThrough(time)),
             AgentEffect::Command(role, command) => give(self, role, Input::Admin(command)),
             AgentEffect::Amend(hub, amendment) => give(self, hub, Input::Amend(amendment)),
             AgentEffect::Adopt(cluster)

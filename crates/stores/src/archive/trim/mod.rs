@@ -80,7 +80,8 @@ impl Trim {
         catalog: &Catalog,
         retention: Duration,
     ) -> Result<Option<Self>> {
-        let ArchiveState { date: now, time, written, .. } = *lock(&archive.live);
+        let ArchiveState { date: now, time, written, ages_through, .. } = *lock(&archive.live);
+        let time = time.min(ages_through.unwrap_or(time));
         let objects = &catalog.objects[..];
         let through = |position| objects.partition_point(|it| it.last_position <= position);
         let written_by = |it: &ObjectMeta| it.saved.1.min(written.unwrap_or(time));
