@@ -148,3 +148,13 @@ def test_a_folder_that_was_started_without_the_backups_attributes_is_refused(tmp
     assert "other attributes" in refusal(
         "restore", "--from", tmp_path / "backup", "--dir", bare.dir
     )
+
+
+def test_other_indexes_leave_the_transactional_list_alone(tmp_path):
+    with Cluster.alone(tmp_path / "old") as old:
+        write(old, 1)
+        old.run("backup", "--to", tmp_path / "backup")
+    for option, listed in [("ordered", '["holder", "slot", "truck"]'), ("transactional", '["n"]')]:
+        folder = tmp_path / option
+        meridian("restore", "--from", tmp_path / "backup", "--dir", folder, f"--{option}=n")
+        assert f"transactional = {listed}" in (folder / "cluster.toml").read_text()

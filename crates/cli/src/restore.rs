@@ -6,7 +6,7 @@ use std::sync::Arc;
 use anyhow::{Context, Result, ensure};
 use indicatif::HumanBytes;
 use meridian_admin::RestoreProgress;
-use meridian_model::{Cluster, Date, Position, Restore, RestoredHistory};
+use meridian_model::{Attributes, Cluster, Date, Position, Restore, RestoredHistory};
 use meridian_stores::backup::{Backup, Location};
 use serde_json::json;
 
@@ -27,7 +27,8 @@ pub(crate) struct RestoreArgs {
     /// The last position at or before this time, such as 2027-01-05T14:30:00Z
     #[arg(long, value_name = "TIME", conflicts_with = "at")]
     at_time: Option<Date>,
-    /// Make a folder for `meridian start --dir`, with the backup's attributes unless any are given
+    /// Make a folder for `meridian start --dir`, with the backup's indexes unless any are given, and
+    /// its transactional attributes unless any are given
     /// [default: fill the empty cluster of --cluster]
     #[arg(long)]
     dir: Option<PathBuf>,
@@ -88,8 +89,15 @@ fn fill_folder(
     backup: &Arc<Backup>,
     history: RestoredHistory,
 ) -> Result<Restore> {
-    let inherited =
-        if has_attributes { Default::default() } else { backup.summary.attributes.clone() };
+    let saved = backup.summary.attributes.clone();
+    let inherited = if !has_attributes {
+        saved
+    } else if requested.added_to(Attributes::default()).transactional.is_empty() {
+        // Unlike the indexes, this list could not be put back later.
+        Attributes { transactional: saved.transactional, ..Attributes::default() }
+    } else {
+        Attributes::default()
+    };
     let (backup, mut restored) = (Arc::clone(backup), None);
     let outcome = &mut restored;
     start::run_briefly(dir, (requested, inherited), |cluster| async move {
