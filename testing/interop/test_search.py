@@ -182,12 +182,14 @@ def test_the_longest_values_are_sorted_paged_and_scanned(tmp_path: Path) -> None
         assert [[*it] for it in cluster.run("scan", "--all")["entities"].values()] == [[*"ab"]] * 3
 
 
-def test_a_scans_token_fits_only_its_own_prefix_time_and_cluster(demo, own, tmp_path):
-    def scan(cluster, **body):
+def test_a_scans_token_fits_only_its_own_prefix_time_and_cluster(
+    demo: Cluster, own: str, tmp_path: Path
+) -> None:
+    def scan(cluster: Cluster, **body: Any) -> Any:
         answer = httpx.post(f"{cluster.url()}/v1/scan", json=body | patient, timeout=PATIENCE)
         return answer.json()["error"]["code"] if answer.is_error else answer.json()
 
-    def fill(client, n):
+    def fill(client: Any, n: int) -> str:
         settled(client, lambda: client.write_if([], [update(key).set(n=n) for key in keys]))
         return next(iter(client.history(keys[0]))).items[-1].time.isoformat()
 
