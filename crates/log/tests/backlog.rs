@@ -27,7 +27,7 @@ struct MergerHarness {
     backlogs: BacklogLimiter,
     blocks: Tape,
     /// What each voter reports every heartbeat, unless it is silent.
-    reports: [Option<Readiness>; 9],
+    reports: Vec<Option<Readiness>>,
     /// Added to every queue on every other heartbeat.
     noise: Duration,
     folded: [BlockNumber; 3],
@@ -71,7 +71,7 @@ impl MergerHarness {
             date,
             live_timeline,
         };
-        let reports = std::array::from_fn(|_| Some(report.clone()));
+        let reports = vec![Some(report.clone()); 9];
         let (backlogs, (noise, folded, now)) = (BacklogLimiter::new(3, 9), Default::default());
         let mut leader = Self { backlogs, blocks, reports, noise, folded, now };
         leader.run(1);
@@ -114,6 +114,19 @@ impl MergerHarness {
     fn speed_after(&mut self, seconds: u64) -> f64 {
         let before = self.run(seconds);
         (4.0 * (self.run(1) - before) as f64 / BLOCKS_PER_S as f64).round() / 4.0
+    }
+}
+
+#[test]
+fn an_open_region_of_five_that_takes_no_backlog_keeps_no_other_closed() {
+    for open in [EAST, 0..WEST.start] {
+        let mut leader = MergerHarness::after_partition(60, BLOCKS);
+        leader.backlogs = BacklogLimiter::new(5, 15);
+        leader.reports.resize(15, leader.reports[WEST.start].clone());
+        leader.set_reports(0..15, |report| report.ready = vec![BlockNumber(BLOCKS); 5]);
+        leader.set_reports(open.end..15, |report| report.health = RegionHealth::Behind);
+        leader.set_reports(EAST, |report| report.ready.fill(BlockNumber(0)));
+        assert!(leader.speed_after(15) > 1.0, "the backlog waits for {open:?}");
     }
 }
 

@@ -313,3 +313,29 @@ fn a_quorum_that_needs_a_slow_disk_elects_one_leader() {
 fn a_quorum_needs_a_disk_whose_every_sync_takes_most_of_a_second() {
     go_on_with_a_slow_disk(800);
 }
+
+/// The merger has no suspensions, so east is short of a quorum in it.
+#[test]
+#[should_panic(expected = "r1/gateway.0 stalled past 3")]
+fn a_hub_restarts_beside_a_dead_one() {
+    tell(1, spread_out(), async |sim| {
+        let down = crash(sim, |it| it.region() == WEST || it == hub(EAST, 0));
+        go_on(sim, &[EAST, CENTRAL]).await;
+        restart(sim, &crash(sim, |it| it == hub(EAST, 1)));
+        opens(sim, CENTRAL).await;
+        restart(sim, &down);
+    });
+}
+
+#[test]
+#[should_panic(expected = "r2/gateway.0 stalled past")]
+fn a_region_of_five_reaches_only_one_other() {
+    tell(1, SimPlan::five_regions(), async |sim| {
+        let unreached = nodes(sim, |it| ![WEST, CENTRAL].contains(&it.region()));
+        let links = both_ways(&nodes(sim, |it| it.region() == WEST), &unreached);
+        sim.world().network.cut(&links);
+        sim.sleep(bound(sim)).await;
+        opens(sim, WEST).await;
+        sim.world().network.heal(&links);
+    });
+}

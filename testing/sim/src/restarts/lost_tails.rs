@@ -164,6 +164,24 @@ fn nor_while_a_stripe_replicas_tail_could_keep_out_its_new_batches() {
     });
 }
 
+/// The other three are a majority, and could all take the lost tail.
+#[test]
+fn nor_while_only_one_other_region_of_five_has_its_new_batches() {
+    let body = async |sim: &Sim| {
+        let holder = stripes(machine(sim, EAST, 2));
+        let holder = lose_a_tail_to(sim, holder, 1, |it, all| it.restored_without(WEST, all)).await;
+        let all_hubs = sim.plan.cluster.regions().flat_map(|region| hubs(sim, region));
+        starve_all_but(sim, &Vec::from_iter(all_hubs.chain(peers(sim, CENTRAL))));
+        let ack = sim.ask(sim.plan.cluster.gateways(WEST)[0], regional(200), LONG).await;
+        assert_eq!(ack, None, "an ack that may never be merged");
+        feed_all(sim);
+        assert_serves(sim, &[WEST], REGIONAL).await;
+        sim.sleep(3 * MOMENT).await;
+        holder.iter().for_each(|peer| sim.world().restart(*peer));
+    };
+    tell(0, SimPlan::five_regions(), body).unwrap();
+}
+
 #[test]
 fn if_it_has_only_lost_power_it_says_that_it_waits_and_goes_on_at_the_operators_word() {
     story(SimPlan::demo, async |sim| {
