@@ -7,6 +7,7 @@
 use std::cell::Cell;
 use std::fs::{self, File};
 use std::ops::RangeInclusive;
+use std::os::unix::fs::DirBuilderExt;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
@@ -140,7 +141,8 @@ fn newest_in_reach(polled: &ClusterStatus) -> Result<(Option<LogId>, Position)> 
 /// Two runs would take each other's new files for orphans. On S3, the later fences the earlier.
 fn lock(location: &Location) -> Result<Option<File>> {
     let Location::Folder(path) = location else { return Ok(None) };
-    fs::create_dir_all(path)?;
+    // Like a node's folder, it holds every key's values.
+    fs::DirBuilder::new().recursive(true).mode(0o700).create(path)?;
     let file = File::create(path.join("lock"))?;
     file.try_lock().context("another backup is being written there")?;
     Ok(Some(file))

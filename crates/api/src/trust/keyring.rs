@@ -9,7 +9,7 @@ use std::time::{Duration, Instant, SystemTime};
 
 use anyhow::{Context, Result, anyhow};
 use arc_swap::ArcSwap;
-use meridian_model::api::Error;
+use meridian_model::api::{Code, Error};
 use meridian_model::{ClusterId, Token};
 use rustls::client::danger::ServerCertVerifier;
 use rustls::client::{Resumption, WebPkiServerVerifier, verify_server_name};
@@ -47,6 +47,8 @@ pub struct Keyring {
     expires_soon: AtomicBool,
     /// What the other nodes say that the date is, in seconds since 1970.
     cluster_date: AtomicU64,
+    /// When the node started, by its date and by a clock that cannot be set.
+    started: (SystemTime, Instant),
 }
 
 /// What a node reports about its secrets.
@@ -89,7 +91,17 @@ impl Keyring {
     pub fn open(secrets: Secrets, cluster: ClusterId, node: &str) -> Result<Arc<Self>> {
         let keys = ArcSwap::from_pointee(LoadedKeys::new(&secrets, node, files(&secrets, node)?)?);
         let ((revision, expires_soon, cluster_date), node) = (Default::default(), node.into());
-        Ok(Arc::new(Self { secrets, cluster, node, keys, revision, expires_soon, cluster_date }))
+        let started = (SystemTime::now(), Instant::now());
+        Ok(Arc::new(Self {
+            secrets,
+            cluster,
+            node,
+            keys,
+            revision,
+            expires_soon,
+            cluster_date,
+            started,
+        }))
     }
 
     /// Loads the files if they have changed, and returns whether they had.
@@ -157,7 +169,7 @@ impl Keyring {
         let keys = self.keys.load();
         let (claims, signer) = keys.verify(&token, self.cluster).ok_or_else(foreign)?;
         keys.tokens.confirm(&claims, &signer)?;
-        claims.check_expiry(self.cluster_date())?;
+        self.check_expiry(&claims)?;
         Ok(CheckedToken { token, claims, signer, revision })
     }
 
@@ -174,7 +186,20 @@ impl Keyring {
             self.keys.load().tokens.confirm(&checked.claims, &checked.signer)?;
             checked.revision.store(revision, Ordering::Relaxed);
         }
-        checked.claims.check_expiry(self.cluster_date())
+        self.check_expiry(&checked.claims)
+    }
+
+    /// A node with no others to ask counts on from the date at which it started. It does not go by
+    /// the latest date that it has seen, since one brief leap would then end every token.
+    fn check_expiry(&self, claims: &Claims) -> Result<(), Error> {
+        let (cluster_date, (date, since)) = (self.cluster_date(), self.started);
+        claims.check_expiry(cluster_date)?;
+        if cluster_date == 0 && unix_seconds(date + since.elapsed()) >= claims.expires {
+            let why = "the token has expired, unless this node's date was wrong before it was set \
+                back; if it was, restart the node";
+            return Err(Error::new(Code::Unauthenticated, why));
+        }
+        Ok(())
     }
 
     /// A token expires by this date or by the node's own, whichever is later.

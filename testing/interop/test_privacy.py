@@ -1,0 +1,73 @@
+"""Data and passwords reach nobody who has no right to them, or no longer has one."""
+
+# mypy: allow-untyped-defs
+
+import ssl
+import stat
+import subprocess
+import tomllib
+from collections.abc import Iterator
+from contextlib import contextmanager
+from pathlib import Path
+from typing import Any
+
+import httpx
+from meridian import Client
+
+from harness import BINARY, PATIENCE, ROOT, Cluster, Process, eventually
+from test_nodes import free_machine
+
+
+class Secured(Cluster):
+    """A secured cluster of one node."""
+
+    def __init__(self, folder: Path, machine: str) -> None:
+        self.dir, self.file, self.address = folder, folder / "cluster.toml", machine
+        self.run("init", f"east={machine}/8/100", "--replicas", "1")
+        self.nodes = {it["name"]: it for it in tomllib.loads(self.file.read_text())["nodes"]}
+        self.tls = ssl.create_default_context(cafile=folder / "secrets/ca.pem")
+
+    def token(self, *options: str, holder: str = "depot", prefixes: tuple[str, ...] = ("",)) -> str:
+        rights = [f"--{right}={it}" for right in ("read", "write") for it in prefixes]
+        return self.run("token", holder, *rights, *options)["token"]
+
+    def client(self, region: None = None, **options: Any) -> Client:
+        return Client(self.address, tls=self.tls, timeout=30, **options)
+
+    def status_of_a_read(self, token: str) -> int:
+        headers, body = {"authorization": f"Bearer {token}"}, {"entities": ["a"]}
+        url = f"https://{self.address}/v1/read"
+        answer = httpx.post(url, json=body, headers=headers, verify=self.tls, timeout=PATIENCE)
+        return answer.status_code
+
+
+@contextmanager
+def secured(folder: Path, env: dict[str, str] | None = None) -> Iterator[Secured]:
+    with free_machine() as machine:
+        node = Secured(folder, machine)
+        words = ["--cluster", node.file, "--node", "east-1", "--dir", folder / "east-1"]
+        with Process([BINARY, "start", *words], folder / "east-1.log", env=env):
+            node.run("init", "--found")
+            yield node
+
+
+def test_a_lone_node_whose_date_is_set_back_takes_no_expired_token(tmp_path):
+    library, steps = tmp_path / "date.so", tmp_path / "steps"
+    source = ROOT / "crates/cli/tests/processes/stepped_date.c"
+    subprocess.run(["cc", "-shared", "-fPIC", "-o", library, source, "-ldl"], check=True)
+    steps.write_bytes(bytes(3_600))
+    with secured(tmp_path, {"LD_PRELOAD": str(library), "STEPS": str(steps)}) as node:
+        expired, good = node.token("--valid", "30m"), node.token("--valid", "2h")
+        assert node.status_of_a_read(expired) == 401
+        steps.write_bytes(bytes(36_000))
+        assert node.status_of_a_read(good) == 401
+        steps.write_bytes(b"")
+        eventually("the brief leap is forgotten", lambda: node.status_of_a_read(good) == 200)
+        assert node.status_of_a_read(expired) == 401
+
+
+def test_a_backups_folder_is_as_private_as_a_nodes(tmp_path):
+    with Cluster.alone(tmp_path) as node:
+        command = [BINARY, "backup", "--cluster", node.file, "--to", tmp_path / "backup"]
+        subprocess.run(command, check=True, umask=0o022)
+    assert stat.S_IMODE((tmp_path / "backup").stat().st_mode) == 0o700
