@@ -3,6 +3,7 @@ package meridian
 import (
 	"cmp"
 	"context"
+	"errors"
 	"slices"
 	"strings"
 	"unicode/utf8"
@@ -31,21 +32,41 @@ func (r *Request[T]) FindInStream(ctx context.Context) ([]Position, error) {
 	if err := latest.deliver(ctx); err != nil {
 		return nil, err
 	}
-	positions := make([]Position, len(sent.parts))
-	for event, err := range sent.client.Watch(ctx, filterFor(sent.parts), After(*sent.lookAfter)) {
-		if err != nil {
-			return nil, err
+	positions, keys := make([]Position, len(sent.parts)), make([]string, len(sent.parts))
+	for at, it := range sent.parts {
+		keys[at] = it.key
+	}
+	slices.Sort(keys)
+	if err := sent.lookUnder(ctx, slices.Compact(keys), last.Position, positions); err != nil {
+		return nil, err
+	}
+	return positions, nil
+}
+
+// lookUnder fills in the positions of the parts that write these keys, which are sorted and distinct.
+// If the token may not read all that the keys share, they are split where they differ.
+func (c *call) lookUnder(ctx context.Context, keys []string, last Position, positions []Position) error {
+	filter := filterFor(keys[0], keys[len(keys)-1])
+	for event, err := range c.client.Watch(ctx, filter, After(*c.lookAfter)) {
+		if errors.Is(err, ErrForbidden) && len(keys) > 1 {
+			cut := 1 + slices.IndexFunc(keys[1:], func(it string) bool { return filterFor(keys[0], it) == filter })
+			if err = c.lookUnder(ctx, keys[:cut], last, positions); err == nil {
+				return c.lookUnder(ctx, keys[cut:], last, positions)
+			}
 		}
-		if entry, is := event.(Entry); is && sent.isFrom(entry.ID.Client) {
-			if at := entry.ID.Sequence - sent.first; at < uint64(len(positions)) {
+		if err != nil {
+			return err
+		}
+		if entry, is := event.(Entry); is && c.isFrom(entry.ID.Client) {
+			if at := entry.ID.Sequence - c.first; at < uint64(len(positions)) {
 				positions[at] = entry.Position
 			}
 		}
-		if through, _ := event.ResumeAfter(); through >= last.Position || !slices.Contains(positions, 0) {
+		if through, _ := event.ResumeAfter(); through >= last || !slices.Contains(positions, 0) {
 			break
 		}
 	}
-	return positions, nil
+	return nil
 }
 
 // isFrom reports whether a name in the stream is that of the call's client. Any holder but the sender
@@ -54,16 +75,13 @@ func (c *call) isFrom(name string) bool {
 	return name == c.client.name || name == c.holder+":"+c.client.name
 }
 
-// filterFor passes the key of every part.
-func filterFor(parts []*part) Filter {
-	shared := parts[0].key
-	if !slices.ContainsFunc(parts, func(it *part) bool { return it.key != shared }) {
-		return Filter{Entity: shared}
+// filterFor passes both keys, and all between them.
+func filterFor(first, last string) Filter {
+	if first == last {
+		return Filter{Entity: first}
 	}
-	for _, it := range parts {
-		for !strings.HasPrefix(it.key, shared) || !utf8.ValidString(shared) {
-			shared = shared[:len(shared)-1]
-		}
+	for !strings.HasPrefix(last, first) || !utf8.ValidString(first) {
+		first = first[:len(first)-1]
 	}
-	return Filter{Prefix: shared}
+	return Filter{Prefix: first}
 }

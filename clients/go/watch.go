@@ -22,6 +22,8 @@ const (
 	watchSilence = 5 * time.Second
 	// A snapshot that is cut short starts over, so both of those then double, this often at most.
 	snapshotDoublings = 5
+	// The most that goes in a URL. Proxies refuse one of a few times this.
+	longestBookmark = 2000
 )
 
 // errStopped means that the subscriber has left its loop.
@@ -76,7 +78,12 @@ func (w *watch) run(ctx context.Context) error {
 		return err
 	}
 	if w.after == nil && !w.snapshot {
-		if err := w.findPresent(ctx); err != nil {
+		// The start is fixed before any stream, which may be lost before its first event.
+		present, bookmark, err := w.readPresent(ctx)
+		if err != nil {
+			return err
+		}
+		if err := w.emit(present, bookmark); err != nil {
 			return err
 		}
 	}
@@ -95,19 +102,17 @@ func (w *watch) run(ctx context.Context) error {
 	}
 }
 
-// findPresent fixes the start before any stream, which may be lost before its first event.
-func (w *watch) findPresent(ctx context.Context) error {
+// readPresent gives a recent position, and one bookmark that covers all of the client's and the anchor.
+func (w *watch) readPresent(ctx context.Context) (present Progress, bookmark string, err error) {
 	// Whoever may follow these keys may read this one.
 	body := AtLeast(0).into(readBody([]string{cmp.Or(w.filter.Entity, w.filter.Prefix, "-")}, []string{"-"}))
 	for wait := time.Duration(0); sleep(ctx, wait); wait = pause(pauseDoublings, 0) {
-		var present Progress
-		if err := w.client.query(ctx, "read", body, &w.anchor, &present); err == nil {
-			return w.emit(present, w.anchor)
-		} else if !errors.Is(err, ErrRefused) {
-			return err
+		bookmark = w.anchor
+		if err = w.client.query(ctx, "read", body, &bookmark, &present); !errors.Is(err, ErrRefused) {
+			return present, bookmark, err
 		}
 	}
-	return ctx.Err()
+	return present, "", ctx.Err()
 }
 
 func (w *watch) emit(event Event, bookmark string) error {
@@ -140,14 +145,20 @@ func (w *watch) parameters(bookmark string, timeout time.Duration) string {
 }
 
 // follow reads one stream. It returns nil if another may go on from there.
-func (w *watch) follow(ctx context.Context, route *route, gateway string, patience time.Duration) error {
+func (w *watch) follow(ctx context.Context, route *route, gateway string, patience time.Duration) (err error) {
+	bookmark := w.client.bookmarks.with(w.anchor)
+	if len(bookmark) > longestBookmark {
+		if _, bookmark, err = w.readPresent(ctx); err != nil {
+			return err
+		}
+	}
+	opener := w.client.credentials.Load()
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	body := timedReader{limit: watchSilence * patience, timer: time.AfterFunc(watchSilence*patience, cancel)}
 	defer body.timer.Stop()
-	bookmark := w.client.bookmarks.with(w.anchor)
 	address := gateway + "/v1/watch?" + w.parameters(bookmark, watchRefusals*patience)
-	response, err := w.client.start(ctx, address, w.client.credentials.Load().header(), nil)
+	response, err := w.client.start(ctx, address, opener.header(), nil)
 	if err != nil {
 		return nil
 	}
@@ -155,7 +166,7 @@ func (w *watch) follow(ctx context.Context, route *route, gateway string, patien
 	body.Reader = response.Body
 	if response.StatusCode != http.StatusOK {
 		text, _ := io.ReadAll(body)
-		return ifFinal(answer{status: response.StatusCode, body: text}.open().Error)
+		return w.ifFinal(opener, answer{status: response.StatusCode, body: text}.open().Error)
 	}
 	isFirst := true
 	for name, data := range serverSentEvents(body) {
@@ -163,7 +174,7 @@ func (w *watch) follow(ctx context.Context, route *route, gateway string, patien
 		if ctx.Err() != nil || json.Unmarshal([]byte(data), &it) != nil {
 			return nil
 		} else if it.Error != nil {
-			return ifFinal(it.Error)
+			return w.ifFinal(opener, it.Error)
 		}
 		clear(w.failover)
 		w.client.discover(route, gateway)
@@ -181,11 +192,16 @@ func (w *watch) follow(ctx context.Context, route *route, gateway string, patien
 	return nil
 }
 
-func ifFinal(it *failure) error {
-	if it != nil && it.isFinal() {
-		return &it.Error
+// ifFinal passes over the denial of a token that has been replaced since it opened the stream.
+func (w *watch) ifFinal(opener *credentials, it *failure) error {
+	if it == nil || !it.isFinal() {
+		return nil
 	}
-	return nil
+	isDenial := it.Code == ErrUnauthenticated || it.Code == ErrForbidden
+	if isDenial && w.client.credentials.Load().token != opener.token {
+		return nil
+	}
+	return &it.Error
 }
 
 // timedReader runs its timer only during a read, so that a slow subscriber is not taken for silence.

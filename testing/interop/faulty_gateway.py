@@ -17,6 +17,8 @@ FRAME = struct.Struct("<IQ")
 """The length of the body, and the tag."""
 DIRECT = b"meridian-direct: 1\r\n"
 """A gateway says this if no HTTP proxy has handled the request."""
+LONGEST_REQUEST_LINE = 8 << 10
+"""As in nginx, by default."""
 ERRORS = {
     "invalid": (400, "invalid"),
     "too_old": (410, "too_old"),
@@ -88,6 +90,8 @@ class _Handler(BaseHTTPRequestHandler):
         self.writing = threading.Lock()
         if "upgrade" in self.headers:
             return self.relay_session()
+        if len(self.requestline) > LONGEST_REQUEST_LINE:
+            return self.send_error(414)
         body = self.rfile.read(int(self.headers.get("content-length", 0)))
         kind = self.path.partition("?")[0].rpartition("/")[2]
 

@@ -326,6 +326,16 @@ def test_a_watch_that_keeps_breaking_neither_skips_nor_repeats(scene: Scene, own
     assert client.do("watch", prefix=own, after=start, through=written[-1]) == written
 
 
+def test_a_watch_opens_behind_a_proxy_after_many_calls_at_once(scene: Scene, own: str) -> None:
+    """Each of those leaves a bookmark of its own, as each of these joins does."""
+    client, writer, start = scene.client(scene.faulty()), scene.bystander, scene.set(own, n=0)
+    written = scene.set(f"{own}watched", n=1)
+    for n in range(150):
+        settled(writer, partial(writer.write_regional, update(own).set(n=n)))
+        client.do("join", bookmark=writer.bookmark)
+    assert client.do("watch", prefix=f"{own}watched", after=start, through=written) == [written]
+
+
 def test_a_transaction_reads_what_its_own_writes_will_leave(scene: Scene, own: str) -> None:
     client, (a, b, c) = scene.client(), (own + it for it in "abc")
     client.write(a, n=1, next=b)

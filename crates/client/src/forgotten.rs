@@ -1,6 +1,6 @@
 //! Finds out from the stream whether a request whose id has been forgotten ever took effect.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use meridian_model::api::{self, At, Call, CallResponse, Code, IdempotencyKey, Reply};
 use meridian_model::query::KeyFilter;
@@ -35,14 +35,28 @@ impl Client {
         let (client, written) = (self.anchored(), written_keys(call));
         let last = client.latest_where_sent(prepared, written.first().copied()).await?;
         let mut found = BTreeMap::from_iter(keys.iter().map(|key| (&key.id, None)));
-        let (mut watch, mut through) = (client.watch(filter(&written), Start::After(after)), after);
-        while through < last && found.values().any(Option::is_none) {
-            let event = watch.next().await?;
-            through = event.resume_after().unwrap_or(through);
-            if let Event::Entry(entry) = event
-                && let Some(position) = entry.id.and_then(|id| found.get_mut(&id))
-            {
-                position.get_or_insert(entry.position);
+        let mut groups = vec![Vec::from_iter(BTreeSet::from_iter(written))];
+        while let Some(mut group) = groups.pop() {
+            let whole = filter(&group);
+            let (mut watch, mut through) =
+                (client.watch(whole.clone(), Start::After(after)), after);
+            while through < last && found.values().any(Option::is_none) {
+                let event = match watch.next().await {
+                    // The token may not read all that the keys share, so split them where they differ.
+                    Err(error) if error.code() == Some(Code::Forbidden) && group.len() > 1 => {
+                        let cut =
+                            1 + group[1..].partition_point(|it| filter(&[group[0], it]) != whole);
+                        groups.extend([group.split_off(cut), group]);
+                        break;
+                    }
+                    event => event?,
+                };
+                through = event.resume_after().unwrap_or(through);
+                if let Event::Entry(entry) = event
+                    && let Some(position) = entry.id.and_then(|id| found.get_mut(&id))
+                {
+                    position.get_or_insert(entry.position);
+                }
             }
         }
         if prepared.has_lost_stamp() && found.values().any(Option::is_none) {

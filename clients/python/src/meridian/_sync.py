@@ -129,9 +129,10 @@ class Client(Core[httpx.Client, threading.Semaphore]):
         """
         search = StreamSearch(prepared)
         search.last = self.settle(search.latest)
-        with closing(self.watch(**search.watch)) as events:
-            while not search.is_over:
-                search.take(next(events))
+        while search.has_more:
+            with search.next_watch() as watch, closing(self.watch(**watch)) as events:
+                while not search.is_over:
+                    search.take(next(events))
         return search.positions
 
     def get(self, entity: str) -> dict[str, Value]:
@@ -253,16 +254,14 @@ class Client(Core[httpx.Client, threading.Semaphore]):
         if after is None and not snapshot:
             self._run(cursor.find_present(self))
         while True:
-            url, params = cursor.open()
-            request = self._state.http.stream(
-                "GET", url, params=params, timeout=cursor.read_timeout
-            )
+            request = self._state.http.stream("GET", **self._run(cursor.open(self)))
             with suppress(*TRANSPORT_ERRORS), request as stream:
                 if stream.status_code != 200:
                     cursor.refused(Answer(stream.status_code, stream.read()))
                 else:
                     for chunk in stream.iter_bytes():
                         yield from cursor.feed(chunk)
+                        self._run(cursor.learn_gateways())
             time.sleep(cursor.ended())
 
     def _run(self, steps: Steps[T]) -> T:

@@ -1,12 +1,13 @@
 """Parses a watch's server-sent events, and knows where to resume when a stream breaks."""
 
 import json
+import time
 from collections.abc import Iterator
 from typing import Any
 
 from ._core import Core, given
-from ._errors import Refused, final_error
-from ._resend import Answer, Steps, pause, read_json
+from ._errors import Denied, Refused, final_error
+from ._resend import PROBE_TIMEOUT, Answer, Steps, list_gateways, pause, read_json
 from ._session import Session
 from ._types import Change, Entry, Event, Json, Progress, SnapshotPage, parse_entities, parse_time
 
@@ -16,6 +17,8 @@ READ_TIMEOUT = 5.0
 """The read timeout. A healthy gateway sends something about every second."""
 SNAPSHOT_DOUBLINGS = 5
 """A snapshot that is cut short starts over, so both of those then double, this often at most."""
+LONGEST_BOOKMARK = 2000
+"""The most that goes in a URL. Proxies refuse one of a few times this."""
 
 
 class Cursor:
@@ -41,43 +44,64 @@ class Cursor:
         """The present, until it has been reported."""
 
     @property
-    def read_timeout(self) -> float:
-        return READ_TIMEOUT * self._patience
-
-    @property
     def _patience(self) -> int:
         is_scanning = self._snapshot and self._after is None
         return 1 << min(self._snapshots, SNAPSHOT_DOUBLINGS) if is_scanning else 1
 
     def find_present(self, client: Core[Any, Any]) -> Steps[None]:
-        """Fixes the start before any stream, which may be lost or held back before its first event.
+        """Fixes the start before any stream, which may be lost before its first event."""
+        self._after, self._anchor = yield from self._read_present(client)
+        self._start = Progress(self._after)
+
+    def _read_present(self, client: Core[Any, Any]) -> Steps[tuple[int, str]]:
+        """A recent position, and one bookmark that covers all of the client's and the anchor.
 
         Whoever may follow these keys may read this one.
         """
         key = self._filter.get("entity") or self._filter.get("prefix") or "-"
         while True:
             prepared = client._read(key, "-", {"at_least": 0})
+            prepared._anchor = self._anchor
             try:
-                self._after = (yield from prepared._deliver(READ_TIMEOUT)).position
+                snapshot = yield from prepared._deliver(READ_TIMEOUT)
             except Refused:
                 yield pause(0)
             else:
-                self._anchor, self._start = self._session.bookmark, Progress(self._after)
-                return
+                assert prepared._answer
+                return snapshot.position, prepared._answer["bookmark"]
 
-    def open(self) -> tuple[str, Json]:
-        """The URL and the parameters of the next stream."""
-        self._route = self._failover.route()
+    def open(self, client: Core[Any, Any]) -> Steps[Json]:
+        """The request for the next stream."""
         self._bookmark = self._session.bookmark_with(self._anchor)
+        if len(self._bookmark) > LONGEST_BOOKMARK:
+            _, self._bookmark = yield from self._read_present(client)
+        self._route, self._credentials = self._failover.route(), self._session.credentials
         self._gateway, self._is_first, self._unread = self._route.gateways[0], True, bytearray()
         start = {"snapshot": self._snapshot} if self._after is None else {"after": self._after}
         options = {"bookmark": self._bookmark, "timeout_ms": REFUSALS_MS * self._patience}
-        return f"{self._gateway}/v1/watch", self._filter | start | options
+        return {
+            "url": f"{self._gateway}/v1/watch",
+            "params": self._filter | start | options,
+            "headers": self._credentials.headers,
+            "timeout": READ_TIMEOUT * self._patience,
+        }
+
+    def learn_gateways(self) -> Steps[None]:
+        """A client may make no other call."""
+        if self._route.claim_listing():
+            yield from list_gateways(self._session, self._gateway, time.monotonic() + PROBE_TIMEOUT)
 
     def refused(self, answer: Answer) -> None:
         """Raises the error that a stream began with, if it is one that will not pass."""
-        body = read_json(answer)
-        if error := body and "error" in body and final_error(body["error"]):
+        if (body := read_json(answer)) and "error" in body:
+            self._raise_if_final(body["error"])
+
+    def _raise_if_final(self, described: Json) -> None:
+        error, has_new_token = (
+            final_error(described),
+            self._session.credentials != self._credentials,
+        )
+        if error and not (isinstance(error, Denied) and has_new_token):
             raise error
 
     def ended(self) -> float:
@@ -106,8 +130,7 @@ class Cursor:
     def _take(self, fields: dict[bytes, bytes]) -> Event | None:
         kind, data = fields.get(b"event"), json.loads(fields[b"data"])
         if kind == b"error":
-            if error := final_error(data["error"]):
-                raise error
+            self._raise_if_final(data["error"])
             return None
         is_first, self._is_first, self._failures = self._is_first, False, 0
         if is_first:

@@ -1,7 +1,7 @@
 //! A token for `ours/` tries to learn, or to change, something about `theirs/`.
 
 use meridian_client::{Event, Start};
-use meridian_model::api::{At, Code};
+use meridian_model::api::{Ack, At, Call, Code, PlainWrite, Reply};
 use meridian_model::query::KeyFilter;
 use meridian_model::{Credentials, Position, Selection};
 use serde_json::{Value, json};
@@ -230,4 +230,20 @@ async fn a_command_that_is_repeated_with_another_holders_token_is_not_sent() {
     std::fs::write(secured.dir.path().join("other.token"), other.reveal()).unwrap();
     assert_eq!(secured.run(&format!("{again} --token-file other.token")).0, 4);
     assert_eq!(secured.run(&format!("{again} --timeout-ms 60000")), (0, printed));
+}
+
+#[tokio::test]
+async fn a_batch_under_two_of_our_prefixes_is_found_in_the_stream() {
+    let secured = SecuredCluster::start().await;
+    let client = secured.client(&secured.token("us --read a/ --write a/ --read b/ --write b/"));
+    let write = |key: &str| PlainWrite {
+        idempotency_key: None,
+        entity: key.into(),
+        changes: [("n", None)].into_iter().collect(),
+    };
+    let writes = ["a/1", "b/2", "a/3"].map(write).into();
+    let mut prepared = client.prepare(Call::Writes { writes, ack: Ack::Global });
+    let reply = client.send(&mut prepared).await.unwrap().reply;
+    let found = client.find_in_stream(&prepared).await.unwrap();
+    assert_eq!(Reply::Writes(found.into_iter().map(Ok).collect()), reply);
 }

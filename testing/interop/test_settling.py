@@ -1,0 +1,108 @@
+"""Every request in doubt can be settled in the end."""
+
+# mypy: allow-untyped-defs
+
+import asyncio
+import shutil
+from contextlib import ExitStack
+
+import httpx
+import pytest
+from meridian import AsyncClient, Client, Invalid, Refused, TooOld, Unknown, update
+
+from harness import PATIENCE
+from known_issues import open_bug
+from servers import Proxy
+from test_postgres import Small
+from test_privacy import secured
+
+
+def lose_answers(request, forward):
+    answer = forward()
+    return None if request.path in ("/v1/write", "/v1/transact") else answer
+
+
+def pass_on(_, forward):
+    return forward()
+
+
+def leave_in_doubt(client, prepared):
+    """On a busy machine, a short call may end before it has been sent."""
+    while not prepared._is_in_doubt():
+        with pytest.raises((Refused, Unknown)):
+            client.with_timeout(1).settle(prepared)
+
+
+def test_a_batch_that_is_cancelled_before_it_has_a_stamp_can_be_settled(demo, own):
+    async def cancel_and_settle():
+        async with AsyncClient(demo.url("east-1"), timeout=30) as client:
+            prepared = client.prepare_write_many([update(own).set(n=n) for n in (1, 2)])
+            task = asyncio.create_task(client.settle(prepared))
+            await asyncio.sleep(0)
+            task.cancel()
+            await asyncio.wait([task])
+            return await client.settle(prepared)
+
+    positions = asyncio.run(cancel_and_settle())
+    [page] = demo.client("east").history(own, latest=True)
+    assert [it.position for it in page.items] == positions
+
+
+def test_a_gateway_that_is_unavailable_gives_the_connection_back_to_the_balancer(demo, own):
+    def read(node, headers):
+        url = f"{demo.url(node)}/v1/read"
+        return httpx.post(url, json={"entities": [own]}, headers=headers, timeout=PATIENCE)
+
+    served = read("east-1", {})
+    refused = read("west-1", {"meridian-region": served.headers["meridian-region"]})
+    assert (served.headers.get("connection") == "close") == (served.status_code == 503)
+    assert (refused.status_code, refused.headers.get("connection")) == (503, "close")
+
+
+@open_bug("invalid-request-never-settles", "it may yet take effect", Unknown)
+def test_an_invalid_request_whose_first_answer_was_lost_is_settled_as_invalid(demo, own):
+    with Proxy(demo.url("east-1"), lose_answers) as proxy, Client(proxy.address) as client:
+        prepared = client.prepare_write(update(own).set(holder="only a transaction may"))
+        leave_in_doubt(client, prepared)
+        proxy.meddle = pass_on
+        with pytest.raises(Invalid):
+            client.with_timeout(30).settle(prepared)
+
+
+def test_a_forgotten_batch_is_found_by_a_token_with_two_prefixes(tmp_path):
+    with secured(tmp_path) as node:
+        client = node.client(token=node.token(prefixes=("shipment/", "truck/")))
+        before = client.write(update("truck/0").set(n=0))
+        keys = "truck/1", "shipment/2", "truck/3"
+        prepared = client.prepare_write_many([update(it).set(n=1) for it in keys])
+        positions = client.settle(prepared)
+        forgotten = TooOld()
+        forgotten.look_after = before
+        prepared._note_forgotten(forgotten)
+        assert client.find_in_stream(prepared) == positions
+
+
+@open_bug("resend-waits-for-another-writer", "it may yet take effect", Unknown)
+def test_a_resend_is_the_first_write_after_a_cluster_is_put_back(tmp_path):
+    with ExitStack() as stack:
+        cluster = Small(tmp_path, stack, "").found()
+        cluster.client().write(update("earlier").set(n=1))
+        cluster.main.kill()
+        shutil.copytree(tmp_path / "main", tmp_path / "old")
+        cluster.main.start()
+        cluster.client().write(update("later").set(n=1))
+        proxy = stack.enter_context(Proxy(cluster.url(), lose_answers))
+        client = Client(proxy.address)
+        prepared = client.prepare_write_if([], [update("truck/1").add(load=100)])
+        leave_in_doubt(client, prepared)
+
+        cluster.main.kill()
+        shutil.rmtree(tmp_path / "main")
+        (tmp_path / "old").rename(tmp_path / "main")
+        cluster.main.command.append("--restored")
+        cluster.main.start()
+        assert cluster.client().read("later", latest=True)["later"] == {}
+        proxy.meddle = pass_on
+        client.forget_bookmark()
+        assert client.with_timeout(5).settle(prepared)
+        assert client.get("truck/1") == {"load": 100}

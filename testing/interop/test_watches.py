@@ -1,0 +1,67 @@
+"""The Python client's watches, while their tokens, gateways and connections change."""
+
+# mypy: allow-untyped-defs
+
+import asyncio
+import itertools
+
+import pytest
+from meridian import AsyncClient, Client, Denied, Entry, update
+
+from faulty_gateway import FaultyGateway
+from harness import eventually, settled
+from known_issues import open_bug
+from test_privacy import secured
+
+
+def test_a_watch_outlives_its_token_only_if_that_was_renewed(tmp_path):
+    with secured(tmp_path) as node:
+        old, new = node.token(holder="retired"), node.token()
+        renewed, lapsed = node.client(token=old), node.client(token=old)
+        watches = [it.watch(entity="a") for it in (renewed, lapsed)]
+        assert all(map(next, watches))
+        renewed.set_token(new)
+        node.run("secrets", "revoke", "retired")
+        eventually("the old token ends", lambda: node.status_of_a_read(old) == 401)
+        with pytest.raises(Denied):
+            all(watches[1])
+        entries = (it for it in watches[0] if isinstance(it, Entry))
+        for n in range(2):
+            assert renewed.write(update("a").set(n=n)) == next(entries).position
+
+
+@pytest.mark.parametrize("kind", [Client, AsyncClient])
+def test_a_client_that_only_watches_learns_its_regions_gateways(demo, own, kind):
+    """Progress comes once a second, and the list is first due after one."""
+
+    def knows_all():
+        return {*client._session.failover().route().gateways} == {*demo.gateways("east")}
+
+    async def follow():
+        async with client:
+            for _ in range(45):
+                if await anext(events) and knows_all():
+                    break
+            await events.aclose()
+
+    client = kind(demo.url("east-1"))
+    events = client.watch(entity=own)
+    if kind is AsyncClient:
+        asyncio.run(follow())
+    else:
+        any(knows_all() for _ in itertools.islice(events, 45))
+    assert knows_all()
+
+
+@open_bug("slow-snapshot-starts-over", "the snapshot started over")
+def test_a_snapshot_goes_on_where_its_stream_broke(demo, own):
+    """This proxy ends each stream after its first event."""
+    writer = demo.client("east")
+    for batch in range(3):
+        updates = [update(f"{own}{batch}/{n}").set(filler="x" * 200) for n in range(1_000)]
+        settled(writer, lambda updates=updates: writer.write_many(updates))
+    with FaultyGateway(demo.url("east-1")) as proxy, Client(proxy.address) as client:
+        client.join_bookmark(writer.bookmark)
+        first, second = itertools.islice(client.watch(snapshot=True, prefix=own), 2)
+    assert first.more
+    assert not second.first, "the snapshot started over"
