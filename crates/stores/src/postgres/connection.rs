@@ -3,7 +3,8 @@
 
 use std::collections::BTreeMap;
 use std::pin::Pin;
-use std::sync::{Arc, LazyLock};
+use std::sync::{Arc, LazyLock, Mutex};
+use std::time::Duration;
 
 use anyhow::anyhow;
 use futures_util::TryStreamExt;
@@ -14,7 +15,7 @@ use tokio_postgres::{Client, Row, RowStream, Statement};
 
 use super::address::PgHost;
 use super::row::column;
-use crate::{Result, StoreError};
+use crate::{Result, StoreError, lock};
 
 /// The URL's own options override these. A statement is planned once, perhaps while the table is
 /// empty, so it must use the indexes whatever the statistics say. Some statements read a whole
@@ -49,7 +50,7 @@ pub(crate) type Params<'a> = &'a [&'a (dyn ToSql + Sync)];
 /// Dropping it closes the socket, which rolls back whatever was not committed.
 pub(crate) struct PgConnection {
     client: Client,
-    host: Arc<PgHost>,
+    pub(super) host: Arc<PgHost>,
     socket: AbortHandle,
     prepared: BTreeMap<&'static str, Statement>,
     /// The id of the server's process that has this session's settings.
@@ -121,6 +122,20 @@ impl Drop for PgConnection {
     fn drop(&mut self) {
         self.socket.abort();
     }
+}
+
+/// A place for readers' connections between queries. It is emptied every second, since a pooler has
+/// few connections, and makes everybody else wait for them.
+pub(super) fn idle_pool() -> Arc<Mutex<Vec<PgConnection>>> {
+    const EMPTY_EVERY: Duration = Duration::from_secs(1);
+    let pool = Arc::new(Mutex::new(Vec::new()));
+    let weak = Arc::downgrade(&pool);
+    RUNTIME.spawn(async move {
+        while weak.upgrade().map(|pool| lock(&pool).clear()).is_some() {
+            tokio::time::sleep(EMPTY_EVERY).await;
+        }
+    });
+    pool
 }
 
 impl Iterator for PgRows {

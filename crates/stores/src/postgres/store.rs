@@ -10,7 +10,8 @@ use meridian_model::{FoldNumber, Position};
 use meridian_protocol::records::{FeedBatch, Watermark};
 
 use super::PgLease;
-use super::connection::PgConnection;
+use super::address::PgHost;
+use super::connection::{PgConnection, idle_pool};
 use super::read::{self, PgSnapshot};
 use super::write::PgWriter;
 use crate::answers::{ConflictsBuilder, GetBuilder};
@@ -28,7 +29,9 @@ pub(crate) struct Postgres {
     /// learns of a new saved watermark.
     progress: Mutex<(Watermark, SaveUrgency)>,
     /// Never more than have been in use at once, which the job classes limit.
-    idle: Mutex<Vec<PgConnection>>,
+    idle: Arc<Mutex<Vec<PgConnection>>>,
+    /// The writer's. Any other of the URL's may be a former primary, with older rows.
+    host: Arc<PgHost>,
     staging: Mutex<Option<StagingStore>>,
     staging_folder: PathBuf,
 }
@@ -38,9 +41,10 @@ impl Postgres {
         let lease = Arc::new(lease);
         let writer = PgWriter::open(Arc::clone(&lease), spec)?;
         let progress = Mutex::new((writer.saved.header.mark(), SaveUrgency::NotNeeded));
+        let (idle, host) = (idle_pool(), Arc::clone(&writer.conn.host));
         let (spec, writer, staging_folder) = (spec.clone(), Mutex::new(writer), staging.to_owned());
-        let (idle, staging) = Default::default();
-        let store = Self { lease, spec, progress, writer, idle, staging, staging_folder };
+        let staging = Mutex::default();
+        let store = Self { lease, spec, progress, writer, idle, host, staging, staging_folder };
         store.clear_staging(&mut None)?;
         Ok(store)
     }
@@ -53,7 +57,7 @@ impl Postgres {
     }
 
     fn connect(&self) -> Result<PgConnection> {
-        PgConnection::open(&self.lease.location.database)
+        PgConnection::open(std::slice::from_ref(&self.host))
     }
 
     fn snapshot(&self, conn: PgConnection) -> Result<PgSnapshot> {

@@ -1,0 +1,164 @@
+"""Copies in PostgreSQL, while operators change their nodes, their servers and their tables."""
+
+# mypy: allow-untyped-defs
+
+import copy
+import os
+import signal
+from contextlib import ExitStack, suppress
+
+import pytest
+from meridian import update
+
+from harness import BINARY, Process, eventually
+from known_issues import open_bug
+from servers import Postgres
+from test_nodes import free_machine
+from test_postgres import Small, Tables
+
+SESSIONS = "FROM pg_stat_activity WHERE datname = current_database() AND pid <> pg_backend_pid()"
+SESSIONS += " AND backend_type = 'client backend'"
+REFUSED = "that schema is kept by"
+
+
+@pytest.fixture
+def tables(postgres):
+    return Tables(postgres)
+
+
+@pytest.fixture
+def stack():
+    with ExitStack() as stack:
+        yield stack
+
+
+def write(cluster, key="a"):
+    with cluster.client() as client:
+        return client.write(update(key).set(n=1))
+
+
+def has_reached(tables, position, schema="meridian"):
+    return bool(tables.query(f"SELECT 1 FROM {schema}.progress WHERE position >= {position}"))
+
+
+def follows(tables, position, unless, schema="meridian"):
+    """Whether SQL reaches the position, before `unless` shows that it never will."""
+    eventually("SQL moves or sticks", lambda: has_reached(tables, position, schema) or unless())
+    return has_reached(tables, position, schema)
+
+
+@pytest.mark.parametrize(("written", "schema"), [("East", "east"), ("%22East%22", '"East"')])
+def test_a_schemas_name_is_read_as_postgresql_reads_it(tables, stack, tmp_path, written, schema):
+    cluster = Small(tmp_path, stack, f"{tables.url}?options=-csearch_path%3D{written}")
+    position = write(cluster.found().grow())
+    assert follows(tables, position, lambda: cluster.sql[0].logged("db error"), schema)
+
+
+def test_only_the_writers_keep_their_connections(tables, stack, tmp_path):
+    """A pooler has few, and makes everybody else wait for them."""
+    cluster = Small(tmp_path, stack, tables.url).found().grow()
+    tables.at(write(cluster))
+    eventually("the cluster is healthy", cluster.is_healthy)
+    cluster.run("verify")
+    eventually("the readers close", lambda: tables.query(f"SELECT count(*) {SESSIONS}") == (2,))
+
+
+def test_a_copy_stays_on_its_server_when_an_earlier_one_returns(tables, stack, tmp_path):
+    first, name = stack.enter_context(Postgres()), tables.url.rpartition("/")[2]
+    old = copy.copy(tables)
+    old.url = tables.url.replace(f":{tables.postgres.port.number}/", f":{first.port.number}/")
+    url = tables.url.replace("@", f"@127.0.0.1:{first.port.number},")
+    cluster = Small(tmp_path, stack, url).found().grow()
+    tables.at(write(cluster))
+    eventually("the cluster is healthy", cluster.is_healthy)
+    with first.connect() as connection:
+        connection.execute(f"CREATE DATABASE {name}")
+    cluster.run("verify")
+    assert follows(tables, write(cluster), lambda: old.query("SELECT 1 FROM meridian.shards"))
+
+
+@open_bug("index-on-key-stops-sql", "the copy has stopped")
+def test_a_users_index_that_refuses_a_key_does_not_stop_the_copy(tables, stack, tmp_path):
+    cluster = Small(tmp_path, stack, tables.url).found().grow()
+    tables.at(write(cluster, "shipment/1"))
+    index = "((split_part(key, '/', 2)::bigint)) WHERE key LIKE 'shipment/%'"
+    assert tables.query(f"CREATE INDEX ON meridian.versions {index}") == ()
+    position = write(cluster, "shipment/2-b")
+
+    def is_stuck():
+        return any(it.logged("invalid input syntax") for it in cluster.sql)
+
+    assert follows(tables, position, is_stuck), "the copy has stopped"
+
+
+@open_bug("sql-cannot-be-added-later", "the new node is ignored")
+def test_a_copy_is_added_after_another_change(tables, stack, tmp_path):
+    cluster = Small(tmp_path, stack, tables.url).found()
+    cluster.run("retention", "set", "30d")
+    position = write(cluster.grow())
+
+    def is_ignored():
+        return any(it.logged("wants the node") for it in cluster.sql)
+
+    assert follows(tables, position, is_ignored), "the new node is ignored"
+
+
+@open_bug("sql-node-replace-never-ends", "the database refuses the heir")
+def test_a_node_that_keeps_a_copy_is_replaced(tables, stack, tmp_path):
+    cluster = Small(tmp_path, stack, tables.url).found().grow()
+    tables.at(write(cluster))
+    eventually("the cluster is healthy", cluster.is_healthy)
+    words = ["sql-0", stack.enter_context(free_machine()), "--name", "heir"]
+    command = [BINARY, "node", "replace", *words, "--cluster", cluster.file]
+    replacing = stack.enter_context(Process(command, tmp_path / "replace.log"))
+    replacing.until_logged("--join")
+    words = ["--join", cluster.nodes["main"]["api"], "--node", "heir", "--dir", tmp_path / "heir"]
+    heir = stack.enter_context(Process([BINARY, "start", *words], tmp_path / "heir.log"))
+    eventually("it ends or sticks", lambda: replacing.child.poll() == 0 or heir.logged(REFUSED))
+    assert replacing.child.poll() == 0, "the database refuses the heir"
+    tables.at(write(cluster))
+
+
+@open_bug("sql-node-replace-never-ends", "the database refuses the heir")
+def test_a_repair_leaves_a_divided_copy_healthy(tables, stack, tmp_path):
+    """A repair may as well move the shard as wait for its node."""
+
+    def has_decided():
+        said = str(cluster.run("status")["findings"])
+        return "not being repaired" in said or cluster.sql[1].logged(REFUSED)
+
+    cluster = Small(tmp_path, stack, tables.url).found().grow()
+    tables.at(write(cluster))
+    cluster.sql[0].kill()
+    cluster.main.command += ["--repair-after", "5"]
+    cluster.main.restart()
+    follows(tables, write(cluster), has_decided)
+    assert not cluster.sql[1].logged(REFUSED), "the database refuses the heir"
+    cluster.sql[0].start()
+    eventually("the cluster is healthy", cluster.is_healthy)
+
+
+@open_bug("pg-hung-backend", "the copy still waits")
+def test_a_backend_that_hangs_is_left_for_a_new_one(tables, stack, tmp_path):
+    """A waiting writer opens one session in each timeout, to see whether the server is alive."""
+
+    def sessions():
+        mine = "SELECT sessions FROM pg_stat_database WHERE datname = current_database()"
+        return watcher.execute(mine).fetchone()[0]
+
+    def has_moved():
+        return (
+            watcher.execute("SELECT position FROM meridian.progress").fetchone()[0] or 0
+        ) >= last
+
+    cluster = Small(tmp_path, stack, f"{tables.url}?connect_timeout=2").found().grow()
+    tables.at(write(cluster))
+    eventually("the cluster is healthy", cluster.is_healthy)
+    watcher = stack.enter_context(tables.postgres.connect(tables.url))
+    for [backend] in watcher.execute(f"SELECT pid {SESSIONS}").fetchall():
+        with suppress(ProcessLookupError):
+            os.kill(backend, signal.SIGSTOP)
+            stack.callback(os.kill, backend, signal.SIGCONT)
+    before, last = sessions(), write(cluster)
+    eventually("it moves or sticks", lambda: has_moved() or sessions() > before + 10)
+    assert has_moved(), "the copy still waits"
