@@ -17,7 +17,8 @@ export const forgetToken = () => sessionStorage.removeItem(TOKEN);
 
 /** A `POST` if there is a body, and otherwise a `GET`. */
 export async function call(path, body) {
-  return parse(await (await send(path, body)).text());
+  const text = await (await send(path, body)).text();
+  return path.startsWith('v1/') ? parse(text) : JSON.parse(text);
 }
 
 /** The first entry that a watch gives, or `null` if it has passed `through` without one. */
@@ -58,10 +59,31 @@ async function send(path, body) {
 
 /** An attribute may be a 64-bit integer, or a float such as `1.0`. Those keep their exact text. */
 function parse(text) {
-  return JSON.parse(text, function (name, value, context) {
-    const isAttribute = name === 'value' && 'version' in this;
-    const isRounded = Number.isInteger(value) && !Number.isSafeInteger(value);
-    const isKept = typeof value === 'number' && (isAttribute || isRounded) && context?.source;
-    return isKept ? JSON.rawJSON(context.source) : value;
+  return JSON.parse(text, (_, value, context) => {
+    const isChanged = typeof value === 'number' && context?.source && JSON.stringify(value) !== context.source;
+    return isChanged ? JSON.rawJSON(context.source) : value;
   });
+}
+
+/**
+ * A number, a boolean, bytes or a quoted string is read as JSON. Anything else, such as 00123, is text.
+ * @param {string} text
+ */
+export function typed(text) {
+  try {
+    const value = JSON.parse(text);
+    if (typeof value !== 'object') return JSON.rawJSON(text);
+    return typeof value?.base64 === 'string' ? value : text;
+  } catch {
+    return text;
+  }
+}
+
+/**
+ * A value as JSON, but for text that cannot be taken for anything else, which needs no quotes.
+ * @param {unknown} value
+ */
+export function spelled(value) {
+  const isPlain = typeof value === 'string' && value !== 'null' && typed(value) === value;
+  return isPlain && !/^$|^ | $| {2}|[^\S ]|\p{Cc}/u.test(value) ? value : JSON.stringify(value);
 }

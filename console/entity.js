@@ -2,8 +2,9 @@
 //
 // The key-value store picks the position. Each other store's answer is then checked against it.
 
-import { call, firstEntry } from './api.js';
+import { call, firstEntry, spelled } from './api.js';
 import { counted, exactly, h, show } from './dom.js';
+import { homeRegion, stalenessNote } from './panels.js';
 
 const PAGE = 2_000;
 const MOST_PAGES = 5;
@@ -16,8 +17,8 @@ const STORES = [['index', 'Index', index], ['archive', 'Archive', archive], ['st
 /** Counts look-ups, so that a slow answer cannot replace a later one's. */
 let lookups = 0;
 
-export async function inspect(entity, snapshot, { attributes, regions, served_by }) {
-  const home = regions.find(({ nodes }) => nodes.some(({ name }) => name === served_by));
+export async function inspect(entity, snapshot, overview) {
+  const [home, { attributes }] = [homeRegion(overview), overview];
   const lookup = ++lookups;
   const display = (...children) => lookup === lookups && show('entity', children);
   display(h('p.empty', 'Asking…'));
@@ -30,7 +31,7 @@ export async function inspect(entity, snapshot, { attributes, regions, served_by
   }
 
   const answers = STORES.map(() => ({ tone: '', verdict: 'asking' }));
-  const draw = () => display(h('div.views',
+  const draw = () => display(snapshot.at === undefined && stalenessNote(overview), h('div.views',
     view('kv', 'Key-value', keyValue(subject)),
     STORES.map(([kind, name], nth) => view(kind, name, answers[nth]))));
   draw();
@@ -136,8 +137,7 @@ async function pages(path, request, field) {
 }
 
 function holds(state, name, value) {
-  const plain = (it) => JSON.stringify(it?.rawJSON ? Number(it.rawJSON) : it);
-  return plain(Object.hasOwn(state, name) ? state[name].value : null) === plain(value);
+  return JSON.stringify(Object.hasOwn(state, name) ? state[name].value : null) === JSON.stringify(value);
 }
 
 /** An RFC 3339 time in UTC, to the second. */
@@ -150,7 +150,7 @@ const checked = (agrees, ...body) =>
 
 function list(pairs) {
   return h('dl', pairs.map(([name, value]) => {
-    const text = typeof value === 'string' ? value : JSON.stringify(value);
+    const text = spelled(value);
     return [h('dt', name), h('dd', { title: text }, text)];
   }));
 }

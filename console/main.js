@@ -126,7 +126,7 @@ lookup.elements.entity.addEventListener('input', () => {
 
 element('search').addEventListener('submit', (event) => {
   event.preventDefault();
-  search(event.target);
+  search(event.target, overview);
 });
 
 element('sign-in').addEventListener('submit', (event) => {

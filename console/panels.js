@@ -86,3 +86,16 @@ export function showHottest({ hottest }) {
       [spot.conflicts_per_s, spot.commits_per_s, spot.refusals_per_s, spot.waiting]
         .map((figure) => h('td.figure', roughly(figure)))))));
 }
+
+/** The region of the node that served the page. */
+export const homeRegion = ({ regions, served_by }) =>
+  regions.find(({ nodes }) => nodes.some(({ name }) => name === served_by));
+
+/** Goes beside an answer, if the node that gave it may not be following the log. */
+export function stalenessNote(overview) {
+  const home = homeRegion(overview);
+  const node = home.nodes.find(({ name }) => name === overview.served_by);
+  const why = home.health !== 'open' ? `${home.name} is behind the log`
+    : node.state !== 'healthy' && `${node.name} is not healthy`;
+  return why ? h('p.warn', `${why}, so this may be an old snapshot.`) : null;
+}

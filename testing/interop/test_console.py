@@ -10,6 +10,7 @@ from meridian import update
 from playwright.sync_api import expect
 
 from harness import Cluster, eventually, settled
+from known_issues import open_bug
 
 SOME = re.compile(r"^[1-9]")
 LAST_DIGITS = re.compile(r"^…\d{3},\d{3}$")
@@ -220,6 +221,101 @@ def test_a_silent_node_is_not_called_healthy_and_its_errors_go_when_it_returns(b
     expect(page.locator("#demo")).to_contain_text("Failed to fetch")
     page.unroute_all(behavior="ignoreErrors")
     expect(page.locator("#demo")).to_contain_text("A demo")
+
+
+def search(page, **terms):
+    for name, value in terms.items():
+        page.get_by_label(f"Search by {name}").fill(value)
+    page.get_by_role("button", name="Search").click()
+    expect(page.locator("#hits")).not_to_contain_text("Asking")
+    return page.locator("#hits").inner_text()
+
+
+def test_values_that_differ_look_different_in_every_store(busy, page, own):
+    values = [1.0, -0.0, 12, "12", "null", "", "a   b\nc", "plain text"]
+    shown = ["1.0", "-0.0", "12", '"12"', '"null"', '""', '"a   b\\nc"', "plain text"]
+    client, named = busy.client("east"), {f"a{at}": it for at, it in enumerate(values)}
+    written = settled(client, lambda: client.write(update(own).set(named)))
+    visit(page, busy.url("east-1"))
+    look_up(page, own, written)
+    for store in "kv", "archive", "stream":
+        expect(page.locator(f"[data-view={store}] dt")).to_have_text([*named])
+        assert page.locator(f"[data-view={store}] dd").all_inner_texts() == shown
+
+
+def test_stores_that_differ_past_a_floats_precision_do_not_agree(busy, page, own):
+    client = busy.client("east")
+    written = settled(client, lambda: client.write(update(own).set(n=2**63 - 1)))
+    wrong = {"changes": [{"position": written, "set": {"n": 2**63 - 2}}], "next_page": None}
+    visit(page, busy.url("east-1"))
+    page.route("**/v1/history", lambda route: route.fulfill(json=wrong))
+    look_up(page, own, written)
+    expect(page.locator("[data-view=kv]")).to_contain_text(own)
+    expect(page.locator("[data-view=archive] dd")).to_have_text(str(2**63 - 2))
+    assert page.locator("[data-view=archive] .pill").text_content() == "differs"
+
+
+def test_bytes_are_found_as_they_are_shown(busy, page, own):
+    client = busy.client("east")
+    settled(client, lambda: client.write(update(own).set(carrier=b"\0\xff")))
+    visit(page, busy.url("east-1"))
+    eventually("they are found", lambda: own in search(page, carrier='{"base64":"AP8="}'))
+
+
+def test_hits_stay_when_their_next_page_fails(busy, page):
+    visit(page, busy.url("east-1"))
+    first = {"position": 1, "entities": ["a", "b"], "next_page": "more"}
+    page.route("**/v1/search", lambda route: route.fulfill(json=first))
+    search(page, status="any")
+    page.route("**/v1/search", lambda route: route.abort())
+    page.get_by_role("button", name="More").click()
+    expect(page.locator("#hits")).to_contain_text("Failed to fetch")
+    assert page.locator("#hits button").all_inner_texts() == ["a", "b", "More"]
+
+
+def test_search_terms_keep_their_fields_when_an_index_is_added(busy, page):
+    def add_index(route):
+        overview = route.fetch().json()
+        overview["attributes"]["indexed"].insert(0, "booking")
+        route.fulfill(json=overview)
+
+    visit(page, busy.url("east-1"))
+    terms = {"status": "ranged", "words": "fish", "carrier": ""}
+    search(page, **terms)
+    page.route("**/admin/overview", add_index)
+    expect(page.get_by_label("Search by booking")).to_have_value("")
+    page.unroute_all(behavior="ignoreErrors")
+    assert {it: page.get_by_label(f"Search by {it}").input_value() for it in terms} == terms
+
+
+def test_answers_in_a_region_that_is_cut_off_are_said_to_be_old(busy, page):
+    visit(page, busy.url("west-1"))
+    with busy.fault("cut", "west"):
+        expect(page.locator("[data-region=west] .pill")).to_have_text("Cut off")
+        look_up(page, "shipment/7")
+        expect(page.locator("[data-view=kv]")).to_contain_text("shipment/7 has")
+        assert "may be an old snapshot" in page.locator("#entity").inner_text()
+        assert "may be an old snapshot" in search(page, status="any")
+
+
+def headlines(demo):
+    return [it["headline"] for it in demo.run("status")["findings"]]
+
+
+def test_one_node_that_is_cut_off_is_not_called_its_region(demo):
+    with demo.fault("cut", "east-1"):
+        found = eventually("it is seen", lambda: [it for it in headlines(demo) if "cut off" in it])
+        assert any("east-1" in it for it in found)
+
+
+@open_bug("healthy-with-a-link-cut", "no finding names the links")
+def test_status_warns_when_two_regions_have_no_link(demo, own):
+    """Each write crosses regions, so these outlast the time in which a link is given up."""
+    with demo.fault("cut_link", "east-central"), demo.client("east") as client:
+        for n in range(60):
+            settled(client, lambda n=n: client.write(update(own).set(n=n)))
+        for _ in range(10):
+            assert "Links to other regions" in str(headlines(demo)), "no finding names the links"
 
 
 def test_the_path_fits_a_narrow_window(busy, page):

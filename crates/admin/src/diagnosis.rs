@@ -29,6 +29,7 @@ pub(crate) enum Cause {
     Restored,
     Uncompared,
     CutOff,
+    Isolated,
     Silent,
     RepairWaits,
     NoDonor,
@@ -80,6 +81,7 @@ pub fn diagnose(cluster: &Cluster, symptoms: Vec<Symptom>) -> Vec<Finding> {
     let is_explained = |cause: Cause, region| {
         let has = |root: &Cause| groups.contains_key(&(*root, region));
         cause.root_causes().iter().any(has)
+            || cause.root_causes().contains(&Cause::CutOff) && has(&Cause::Isolated)
             || cause.follows_from_a_fork() && has(&Cause::Diverged)
             || cause == Cause::NoDonor && groups.contains_key(&(Cause::NoCopyLeft, None))
     };
@@ -302,6 +304,12 @@ impl Cause {
                  and its backlog merges by itself.",
                 "a-region-is-cut-off",
             ),
+            Self::Isolated => remedy(
+                "{who} is cut off from the other nodes",
+                "The rest of {region} goes on. Repair that machine's network, and it catches up by \
+                 itself.",
+                "a-node-is-down",
+            ),
             Self::RepairWaits => remedy(
                 "{region} is not being repaired",
                 "Start the silent nodes if they can come back. Otherwise run `meridian node \
@@ -443,6 +451,7 @@ mod tests {
         let mild = [OtherRoles, Stuck, Backlog, Held, Recovering, Lagging, IdsFull, Certificate];
         for cause in severe.into_iter().chain(stalls).chain(mild).chain([
             Damaged,
+            Isolated,
             NoCopyLeft,
             NoDonor,
             MostlyEmpty,
