@@ -443,10 +443,10 @@ def test_a_transaction_and_a_watch_name_their_branch_even_once_the_bookmark_is_f
     assert sent_with[-1], "the commit named no branch"
 
     cursor = Cursor(session, 0, False, own, None, None)
-    cursor.open()
+    client._run(cursor.open(client))
     assert list(cursor.feed(b'event: progress\nid: 1\ndata: {"position":1,"bookmark":"b"}\n\n'))
     client.forget_bookmark()
-    assert cursor.open()[1]["bookmark"] == "b"
+    assert client._run(cursor.open(client))["params"]["bookmark"] == "b"
 
 
 def test_a_watch_gives_a_snapshot_and_then_what_follows(client, own):
