@@ -79,13 +79,15 @@ pub fn write(attributes: &Attributes, entity: &Key, changes: &Changes) -> usize 
 }
 
 impl Call {
-    /// The memory that the call takes. That is its cost, except that a plain write stays encoded.
+    /// The memory that the call takes. That is its cost, except that a plain write stays encoded,
+    /// and that a search keeps its page token, both as text and decoded.
     pub fn memory(&self) -> usize {
         match self {
             Self::Write { entity, changes, .. } => entity.len() + changes.as_bytes().len(),
             Self::Writes { writes, .. } => {
                 writes.iter().map(|it| it.entity.len() + it.changes.as_bytes().len()).sum()
             }
+            Self::Search { page: Some(token), .. } => self.cost() + 2 * token.0.len(),
             _ => self.cost(),
         }
     }

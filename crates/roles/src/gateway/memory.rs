@@ -5,6 +5,7 @@ use meridian_model::api::Error;
 use meridian_model::{codec, cost};
 use serde::Serialize;
 
+use super::reading::ShardParts;
 use super::{CallerId, Gateway, Task};
 
 impl Gateway {
@@ -40,6 +41,21 @@ impl Gateway {
                 self.holders_bytes.remove(holder);
             }
         }
+    }
+
+    /// Counts the queries that a task is about to keep, in place of its earlier ones. They may be far
+    /// larger than its call: a search is copied for each shard, and its attributes' names for each hit.
+    pub(super) fn charge_queries(
+        &mut self,
+        task: &mut Task,
+        parts: &ShardParts,
+    ) -> Result<(), Error> {
+        let cost: usize = parts.iter().map(|(_, query)| query.cost()).sum();
+        if let Some(more @ 1..) = cost.checked_sub(task.query_bytes) {
+            self.take_memory(&task.from, task.bytes, more)?;
+            (task.bytes, task.query_bytes) = (task.bytes + more, cost);
+        }
+        Ok(())
     }
 
     /// Counts what a task has fetched and must now keep.

@@ -40,10 +40,10 @@ impl Gateway {
             Call::Import { .. } => return self.propose(now, task, None),
             Call::Read { entities, .. } => reading::plan_get(cluster, StoreKind::Kv, entities),
             Call::Search { search, limit, .. } => {
-                searches::plan(cluster, search, *limit, self.page(&task.call)?)?
+                searches::plan(cluster, search, *limit, task.page.as_deref().cloned())?
             }
             Call::History { entity, limit, .. } => {
-                reading::plan_history(cluster, entity, *limit, self.page(&task.call)?)
+                reading::plan_history(cluster, entity, *limit, task.page.as_deref().cloned())
             }
             Call::Scan { .. } => {
                 (ReadPlan::Whole, reading::plan_scan(cluster, StoreKind::Kv, &task.call))
@@ -61,7 +61,7 @@ impl Gateway {
             Call::Events { filter, after: Some(after), limit } => {
                 reading::plan_events(cluster.serving(StoreKind::Stream), filter, *after, *limit)
             }
-            Call::Verify { .. } => match self.page(&task.call)?.map(|page| page.after) {
+            Call::Verify { .. } => match task.page.as_deref().cloned().map(|page| page.after) {
                 Some(ResumePoint::Verify(verify_id, changes_after, Trailing(removals_after))) => {
                     let removals_after = removals_after.unwrap_or_default();
                     let floors = DigestFloors { changes_after, removals_after };
@@ -146,6 +146,7 @@ impl Gateway {
         if parts.is_empty() {
             return Err(Error::invalid("the page token is for a shard that does not exist"));
         }
+        self.charge_queries(task, &parts)?;
         self.abandon(task);
         // The initial state is complete only once a store has passed any import, at position 1.
         let once = at.max(self.view.head().min(Position(1)));
@@ -153,7 +154,7 @@ impl Gateway {
         let is_pinned = match &task.call {
             Call::Events { .. } => true,
             Call::Search { .. } | Call::Scan { .. } => {
-                matches!(self.snapshot_wanted(&task.call)?, At::Exactly(_))
+                matches!(self.snapshot_wanted(task)?, At::Exactly(_))
             }
             _ => false,
         };
@@ -183,7 +184,7 @@ impl Gateway {
         let answer = match answer {
             // Position 0 was empty, so this is an import, which the gateway has yet to hear of.
             Ok(answer) if is_at_zero && reading::has_data(&answer) => {
-                if self.snapshot_wanted(&task.call)? == At::Exactly(Position::ZERO)
+                if self.snapshot_wanted(task)? == At::Exactly(Position::ZERO)
                     && let Some(reply) = reading::empty_state(&task.call)
                 {
                     return Ok(Some(reply));
@@ -227,7 +228,7 @@ impl Gateway {
         let TaskStage::Querying(PendingRead { at, plan, .. }) = &task.stage else {
             unreachable!("it was asking")
         };
-        let (at, wanted) = (*at, self.snapshot_wanted(&task.call)?);
+        let (at, wanted) = (*at, self.snapshot_wanted(task)?);
         let is_fixed = matches!(wanted, At::Exactly(_) | At::Time(_));
         let halfway = |from: Position| {
             let end = self.view.branch.covering(at);
@@ -317,6 +318,7 @@ impl Gateway {
         if let ReadPlan::Time = plan {
             let at = task.call.at_mut().expect("it asked for a time");
             *at = At::Exactly(reading::position(&answers)?);
+            self.read_page_token(task)?;
             self.end_admission(task);
             return self.start(now, task);
         }

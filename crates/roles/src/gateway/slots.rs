@@ -1,8 +1,8 @@
 //! Limits how many of the gateway's costly queries are at the stores at once.
 //!
 //! A slot reserves memory for the largest answer of its [`QueryBudget`], before the answer is made.
-//! The rest wait here, where they hold nothing and can be dropped at no cost, and where tokens take
-//! turns.
+//! The rest wait here, where they hold only their own bytes and can be dropped at no cost, and where
+//! tokens take turns.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Bound;

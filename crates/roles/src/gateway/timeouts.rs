@@ -20,10 +20,10 @@ const TIMEOUT_IF_ISOLATED: Duration = Duration::from_millis(100);
 const GRACE_IF_REVOKED: Duration = Duration::from_secs(1);
 
 impl Gateway {
-    /// Ends each read that has a costly query, and whose caller `has_gone`.
+    /// Ends each read that waits or has a costly query, and whose caller `has_gone`.
     pub fn drop_unwanted(&mut self, now: Instant, has_gone: impl Fn(CallId) -> bool) {
-        let tasks = self.queries.costly_tasks().filter_map(|id| self.tasks.get(&id));
-        let reads = tasks.filter(|task| !matches!(task.call, Call::Transact { .. }));
+        let ids = self.queries.costly_tasks().chain(self.waiting.iter().copied());
+        let reads = ids.filter_map(|id| self.tasks.get(&id)).filter(|task| !task.is_write());
         for id in Vec::from_iter(reads.filter(|task| has_gone(task.caller)).map(|task| task.id)) {
             self.resume(now, id, |_, _| Err(unavailable("the caller has gone")));
         }

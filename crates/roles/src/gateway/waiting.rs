@@ -22,9 +22,8 @@ impl Gateway {
             return Ok(self.give_stamp());
         }
         self.view.require_log(task.bookmark.log)?;
-        let at = if task.needs_latest { At::Latest } else { self.snapshot_wanted(&task.call)? };
-        let is_write = task.call.ack().is_some()
-            || matches!(task.call, Call::Transact { .. } | Call::Import { .. });
+        let at = if task.needs_latest { At::Latest } else { self.snapshot_wanted(task)? };
+        let is_write = task.is_write();
         match task.call.ack() {
             Some(Ack::Regional) => {}
             _ if is_write => self.view.require_open().and(self.view.require_snapshot())?,
@@ -120,7 +119,7 @@ impl Gateway {
     /// that it names are from this branch of the log. One that is ahead of the gateway is usually known
     /// to the hubs. If not, a barrier tells whether it ever will be.
     fn await_branch(&mut self, now: Instant, task: &mut Task, at: At) -> Result<bool, Error> {
-        if let Some(point) = self.page(&task.call)?.and_then(|page| page.point) {
+        if let Some(point) = task.page.as_ref().and_then(|page| page.point) {
             task.bookmark.depend_on(point);
         }
         let is_behind = self.view.branch.is_behind(&task.bookmark)?;
@@ -181,8 +180,9 @@ impl Gateway {
         task.stage = TaskStage::Waiting(Freshness::Asked(id));
     }
 
-    pub(super) fn snapshot_wanted(&self, call: &Call) -> Result<At, Error> {
-        let page = self.page(call)?;
+    pub(super) fn snapshot_wanted(&self, task: &Task) -> Result<At, Error> {
+        let (call, page) = (&task.call, task.page.as_deref());
+        self.view.require_log(page.and_then(|page| page.log))?;
         let at = match call {
             Call::Read { at, .. }
             | Call::PipelinedRead { at, .. }
@@ -199,10 +199,10 @@ impl Gateway {
         Ok(page.filter(|_| !matches!(at, At::Time(_))).map_or(at, |page| At::Exactly(page.at)))
     }
 
-    pub(super) fn page(&self, call: &Call) -> Result<Option<PageCursor>, Error> {
-        let page = PageCursor::asked_for(call, self.cluster.id())?;
-        self.view.require_log(page.as_ref().and_then(|page| page.log))?;
-        Ok(page)
+    /// Call it again when a time has become a position, which the token must also fit.
+    pub(super) fn read_page_token(&self, task: &mut Task) -> Result<(), Error> {
+        task.page = PageCursor::asked_for(&task.call, self.cluster.id())?.map(Box::new);
+        Ok(())
     }
 }
 
