@@ -13,7 +13,24 @@ The merger's leader puts a date in each fold, which [a quorum of hubs](../crates
 | The running maximum, taken by each certifier | It needs state that a certifier must rebuild after a restart or a rebase, from a record that may be an empty one. |
 | **The running maximum, taken by the leader** | A leader already goes on from the last fold. Verdict batches, commit batches and feeds only copy the field. An old fold has none, so its batches keep their bytes. |
 
-If the clocks of a quorum were once far ahead, times stand still until the true date reaches them. In a cluster of one node, that is one clock. Nothing repairs it yet.
+If the clocks of a quorum were once far ahead, times stand still until the true date reaches them. In a cluster of one node, that is one clock.
+
+## Wrong dates
+A date that leaps ahead cannot be told from an outage, or from a suspended machine. Only its going back shows that it was wrong, and by then entries may have its time.
+Only the last option was built.
+
+| option | why, or why not |
+|---|---|
+| Let the date rise no faster than log time, or believe a leap only after a while | After every real outage, Monday's writes would be dated Friday. That trades a rare fault for a common one. |
+| Let times go back | Histories would not be in order of time, and an answered time could come to name another position. |
+| Refuse a time by the gateway's own clock | It lapses once the date has caught up, and the misdated span is then answered wrongly. |
+| Mark a standing time in its last digits, so that the archive's marks carry it | It needs no format, and survives a restore. But it does not say where the doubt begins, and is lost if nothing is written meanwhile. |
+| **Derive the doubtful spans from the folds** | Each fold already had both the hubs' date and the running maximum. No fold changes, and every hub finds the same spans. |
+
+[The rule](../crates/log/src/doubtful_times.rs) must tell which of two dates was wrong, since a clock that boots in 1970 must not put all history in doubt.
+A date that goes back into a leap takes that leap back. One that leaps to catch up was slow, and only the time that it skipped is given up. One that runs on until it has caught up was right.
+
+An error of under 5 s is not noticed. Nor can anything notice a clock that is wrong and never contradicted: entries' times are then off by its error.
 
 ## Turning a time into a position
 

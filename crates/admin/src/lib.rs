@@ -19,6 +19,7 @@ mod restore;
 mod sets;
 mod stalls;
 mod status;
+mod times;
 mod upgrade;
 
 pub use backup::back_up;

@@ -196,7 +196,8 @@ async fn skip_to(cluster: &Arc<Cluster>, date: Date, position: Position) -> Resu
         if let Some(leader) = polled.merger_leader() {
             // A node of release 0.2.0 refuses this, and its clock may yet reach the date.
             _ = send_command(cluster, leader, order).await;
-            if polled.newest_gateway().is_some_and(|(_, gateway)| gateway.date >= Some(date)) {
+            let told = polled.newest_gateway().and_then(|(_, gateway)| gateway.date);
+            if told.max(polled.time_ahead()) >= Some(date) {
                 return Ok(());
             }
         }

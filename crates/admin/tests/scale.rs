@@ -115,6 +115,7 @@ fn status(cluster: &Cluster, index: usize, count: u64) -> NodeStatus {
     };
     let status = match peer {
         Peer::Hub { .. } => Status::Hub(HubStatus {
+            time_ahead: None,
             logged: None,
             ids: Default::default(),
             health,

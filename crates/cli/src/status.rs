@@ -38,7 +38,8 @@ pub(crate) async fn run(context: &GlobalArgs) -> Result<Exit> {
     let (symptoms, hottest) = (status.symptoms(), status.hottest());
     let problems = Vec::from_iter(symptoms.iter().map(|symptom| symptom.text.clone()));
     let ids = status.fullest_ids().map(|(_, used)| used);
-    let findings = diagnose(cluster, symptoms);
+    let mut findings = diagnose(cluster, symptoms);
+    findings.extend(status.finding_on_times());
     let nodes = status.answers().map(|(node, answer)| {
         json!({"name": node.name, "region": node.region, "http": cluster.url(node),
                "zone": node.zone, "roles": node.roles,

@@ -1,6 +1,6 @@
 //! What this crate encodes, for the tests that hold each format to its version.
 
-use meridian_model::{Format, FormatRegistry};
+use meridian_model::{Edition, Editions, Format, FormatRegistry};
 use meridian_protocol::records::Fold;
 
 use crate::sequencer::SealedTotals;
@@ -10,4 +10,7 @@ pub fn describe_formats(formats: &mut impl FormatRegistry) {
     formats.shape::<StripeState>(Format::Checkpoints, "stripe");
     formats.shape::<SealedTotals>(Format::Checkpoints, "sequencer");
     formats.shape::<Fold>(Format::Checkpoints, "merger");
+    if Editions::in_force().written >= Edition::SECOND {
+        formats.shape::<crate::DoubtfulTimes>(Format::Checkpoints, "doubtful times");
+    }
 }

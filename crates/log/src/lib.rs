@@ -19,6 +19,7 @@
 mod backlog;
 mod calendar;
 mod clock_quorum;
+mod doubtful_times;
 mod epoch_ends;
 mod formats;
 mod keys;
@@ -32,6 +33,7 @@ mod undecided;
 pub use backlog::BacklogLimiter;
 pub use calendar::Calendar;
 pub use clock_quorum::ClockQuorum;
+pub use doubtful_times::DoubtfulTimes;
 pub use epoch_ends::EpochEnds;
 pub use formats::describe_formats;
 use keys::RecentKeys;

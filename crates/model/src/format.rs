@@ -11,7 +11,7 @@ use serde::{Deserialize, Serialize};
 use crate::{Edition, Editions, StoreKind};
 
 /// The formats whose versions are one higher in edition 2 than in 1, besides `peer` and `folder`.
-const RAISED_BY_EDITION_2: &[Format] = &[Format::PageToken];
+const RAISED_BY_EDITION_2: &[Format] = &[Format::Checkpoints, Format::PageToken];
 
 /// What each edition after the first has raised.
 pub(crate) const RAISED: &[&[Format]] = &[

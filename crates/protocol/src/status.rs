@@ -96,6 +96,8 @@ pub struct HubStatus {
     pub hottest: Vec<Hotspot>,
     pub resources: Vec<ResourceStatus>,
     pub ids: DedupStatus,
+    /// The time at which entries' times stand still, if that is ahead of most hubs' date.
+    pub time_ahead: Option<meridian_model::Date>,
 }
 
 /// The configuration that the global log has, as of the last fold that a hub knows to be committed.

@@ -42,6 +42,7 @@ fn status(peer: Peer, epoch: Epoch, leader: Peer) -> Option<(Peer, Status)> {
     let (mark, disk_pressure) = (Watermark::default(), DiskPressure::Normal);
     let status = match peer {
         Peer::Hub { .. } => Status::Hub(HubStatus {
+            time_ahead: None,
             logged: None,
             ids: Default::default(),
             entries: Default::default(),

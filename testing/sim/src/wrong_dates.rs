@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use meridian_model::api::{Ack, At, Call, Reply};
 use meridian_model::cluster::ClusterFile;
-use meridian_model::{Cluster, ClusterId, Date, Position, Region, Selection};
+use meridian_model::{Cluster, ClusterId, Date, Edition, Position, Region, Selection};
 use meridian_protocol::planted::{Bug, plant};
 
 use crate::load::{TIMEOUT, serial_write, shipment};
@@ -85,4 +85,62 @@ fn the_oracle_catches_a_time_that_runs_backwards() {
     let failure = crate::measure(0, three_regions(), set_every_date_back).unwrap_err();
     plant(None);
     assert!(failure.message.contains("wrong time of fold"), "{}", failure.message);
+}
+
+/// One node's date is ahead for a second. Returns a time during that second, and one just after it.
+async fn leap_and_return(sim: &Sim, lead: Duration) -> [Date; 2] {
+    let (position, _) = write(sim, Region(0), 1).await;
+    let before = FIRST_DATE + sim.now();
+    sim.sleep(10 * HEARD).await;
+    let mut times = [FIRST_DATE + lead, FIRST_DATE];
+    for (serial, time) in (2..).zip(&mut times) {
+        set_dates(sim, &[Region(0)], *time).await;
+        write(sim, Region(0), serial).await;
+        *time = FIRST_DATE + sim.now();
+    }
+    assert_eq!(position_at(sim, Region(0), before).await, Some(position));
+    times
+}
+
+async fn assert_refused(sim: &Sim, times: [Date; 2]) {
+    for time in times {
+        assert_eq!(position_at(sim, Region(0), time).await, None, "{time} is misdated");
+    }
+}
+
+fn one_node(edition: Edition) -> SimPlan {
+    let file = ClusterFile { edition, ..ClusterFile::compact(ClusterId(1), &["east"], 1, 1) };
+    SimPlan::quiet(Cluster::new(file).unwrap())
+}
+
+#[test]
+fn the_present_is_refused_while_times_are_ahead_of_it() {
+    for edition in [Edition::OLDEST, Edition::NEWEST] {
+        let story = async |sim: &Sim| assert_refused(sim, leap_and_return(sim, YEAR).await).await;
+        crate::measure(0, one_node(edition), story).unwrap();
+    }
+}
+
+async fn outlive_a_leap(sim: &Sim) {
+    sim.world().await_within("the date to catch up", Duration::from_secs(120));
+    let times = leap_and_return(sim, Duration::from_secs(20)).await;
+    sim.sleep(Duration::from_secs(60)).await;
+    sim.plan.cluster.peers().for_each(|peer| sim.world().crash(peer));
+    sim.plan.cluster.peers().for_each(|peer| sim.world().restart(peer));
+    sim.sleep(4 * HEARD).await;
+    let (position, time) = write(sim, Region(0), 4).await;
+    assert_eq!(position_at(sim, Region(0), time).await, Some(position));
+    assert_refused(sim, times).await;
+}
+
+#[test]
+fn misdated_times_are_still_refused_after_the_date_has_caught_up_and_a_restart() {
+    crate::measure(0, one_node(Edition::NEWEST), outlive_a_leap).unwrap();
+}
+
+// Known issue: misdated-times-are-forgotten.
+#[test]
+#[should_panic(expected = "is misdated")]
+fn misdated_times_are_still_refused_under_edition_1() {
+    crate::measure(0, one_node(Edition::OLDEST), outlive_a_leap).unwrap();
 }

@@ -73,6 +73,10 @@ impl Gateway {
                     self.submitter.recheck_leaders(now);
                 }
             }
+            (Peer::Hub { .. }, Message::ProgressWithDoubts(mut progress, spans)) => {
+                progress.doubtful_times = spans;
+                self.receive(now, from, Message::Progress(*progress));
+            }
             (Peer::Hub { lane, .. }, Message::Progress(mut progress)) => {
                 if !self.follow_log(now, lane, &progress) {
                     return;

@@ -3,7 +3,7 @@
 use std::collections::VecDeque;
 use std::time::Duration;
 
-use meridian_model::api::Error;
+use meridian_model::api::{Code, Error};
 use meridian_model::{
     BlockNumber, Bookmark, Cluster, Date, Epoch, Generations, Instant, Lane, LogExtent, LogId,
     LogPoint, LogTime, Origin, Position, Region, Restore, SealedBlock, Stamp, Stripe,
@@ -101,6 +101,20 @@ impl RegionState {
 
     pub(super) fn time(&self) -> LogTime {
         self.progress.0.time
+    }
+
+    /// Refuses a time at which entries may have been given wrong ones. The doubt may yet pass.
+    pub(super) fn require_trusted(&self, date: Date) -> Result<(), Error> {
+        let mut spans = self.progress.0.doubtful_times.iter();
+        let Some(span) = spans.find(|it| it.after < date && date < it.before) else {
+            return Ok(());
+        };
+        let message = format!(
+            "the cluster's date has jumped, so a time between {} and {} names no position for \
+             certain; give a position, or another time",
+            span.after, span.before
+        );
+        Err(Error::new(Code::Overloaded, message).retry_after(LONGEST_HINT))
     }
 
     pub(super) fn date(&self) -> Option<Date> {

@@ -99,6 +99,7 @@ impl Gateway {
             )),
             At::Exactly(position) => self.proceed(now, task, position),
             At::Time(date) if is_known => {
+                self.view.require_trusted(date)?;
                 let plan = reading::plan_time(&self.cluster, date, task.id.0);
                 if self.await_admission(now, task, &plan.1)? {
                     return Ok(None);

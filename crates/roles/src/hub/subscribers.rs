@@ -8,13 +8,16 @@ use std::time::Duration;
 
 use meridian_certifier::Certifier;
 use meridian_flow::Grant;
-use meridian_model::{Cluster, HistoryLength, Instant, Outcome, Peer, Position, Region, Timeline};
+use meridian_log::DoubtfulTimes;
+use meridian_model::{
+    Cluster, Date, Edition, HistoryLength, Instant, Outcome, Peer, Position, Region, Timeline,
+};
 use meridian_protocol::flat::FlatVerdict;
 use meridian_protocol::records::Watermark;
 use meridian_protocol::timing::HEARTBEAT;
 use meridian_protocol::{
-    BootId, CertifierProgress, CorrelationId, DenialReason, Effect, Message, RegionMetadata,
-    SendIntervals, SendTo,
+    BootId, CertifierProgress, CorrelationId, DateSpan, DenialReason, Effect, Message,
+    RegionMetadata, SendIntervals, SendTo,
 };
 
 use super::verdict_stage::Certified;
@@ -56,6 +59,9 @@ pub(super) struct GatewaySubscriptions {
     pub(super) has_full_shard: bool,
     /// See [`meridian_log::Merger::live_timeline`].
     pub(super) live_timeline: Option<Timeline>,
+    doubtful_times: Vec<DateSpan>,
+    /// Gateways are told of no later date, so they refuse any later time.
+    last_trusted_date: Option<Date>,
     metadata: Option<RegionMetadata>,
     pub(super) revision: (BootId, u64),
     pub(super) wake_at: Instant,
@@ -78,6 +84,17 @@ impl GatewaySubscriptions {
 
     pub(super) fn configure(&mut self, cluster: &Cluster) {
         self.transacting = cluster.gateways_for(self.region, true).into_iter().collect();
+    }
+
+    /// Edition 1 has no message for spans. There the date is held back instead, while times stand still.
+    pub(super) fn doubt(&mut self, times: &DoubtfulTimes, written: Edition) {
+        self.last_trusted_date = None;
+        if written >= Edition::SECOND {
+            self.doubtful_times = times.spans();
+        } else if let Some(standstill) = times.standstill() {
+            let present = times.spans().into_iter().filter(|it| it.before > standstill.after);
+            self.last_trusted_date = present.map(|it| it.after).min();
+        }
     }
 
     pub(super) fn has(&self, gateway: u16) -> bool {
@@ -184,7 +201,8 @@ impl GatewaySubscriptions {
                         .live_timeline
                         .is_none_or(|it| certified.layout.timeline < it),
                     time: certified.layout.time,
-                    date: certified.date,
+                    date: certified.date.min(self.last_trusted_date.or(certified.date)),
+                    doubtful_times: Vec::new(),
                     fresh_from,
                     is_imported: core.is_imported(),
                     restore: core.restored().map(Box::new),
@@ -195,7 +213,11 @@ impl GatewaySubscriptions {
                     grant: self.grants.remove(number).map(Box::new),
                     verdicts: std::mem::take(&mut subscriber.verdicts),
                 };
-                effects.send(gateway, Message::Progress(progress));
+                let message = match &self.doubtful_times[..] {
+                    [] => Message::Progress(progress),
+                    spans => Message::ProgressWithDoubts(progress.into(), spans.into()),
+                };
+                effects.send(gateway, message);
             } else if certified.is_known {
                 self.wake_at = self.wake_at.min(send_at);
             }
