@@ -15,7 +15,7 @@ It says `refused` and not `unauthenticated`, since the others may be the ones wh
 
 An independent review found the mirror image. A node whose date was ahead called a good token `unauthenticated`, on which clients give up. If most nodes' date is over a minute short of the expiry, it now says `refused`.
 
-A node that has never heard two others, or most of whose peers are as wrong as it is, has nothing to go by.
+A node that has never heard two others [counts on from its start](expired-token.md). One most of whose peers are as wrong as it is has nothing to go by.
 
 ## Test
 

@@ -1,0 +1,13 @@
+# A copy in PostgreSQL cannot move to another node
+
+## How it showed
+An independent test of PostgreSQL and S3 ran `node replace` on a SQL node, which never ended. Nor did a repair that moved a shard between two nodes that divide one copy.
+
+## Cause
+A shard's row names its node, and `take_over` refuses any other, since two nodes would count as two safe copies and be one. The heir gets the same URL, and nothing hands the row over.
+
+## Not fixed yet
+No fix has been built. A move runs both copies until the new one has caught up. Here the old one must stop first, and the row pass to the node that the configuration names.
+
+## Test
+Expected to fail: `test_a_node_that_keeps_a_copy_is_replaced` and `test_a_repair_leaves_a_divided_copy_healthy`, in `testing/interop/test_postgres_upkeep.py`.
