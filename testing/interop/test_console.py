@@ -303,9 +303,11 @@ def headlines(demo):
 
 
 def test_one_node_that_is_cut_off_is_not_called_its_region(demo):
+    def cut_off():
+        return [it.split()[0] for it in headlines(demo) if "cut off" in it]
+
     with demo.fault("cut", "east-1"):
-        found = eventually("it is seen", lambda: [it for it in headlines(demo) if "cut off" in it])
-        assert any("east-1" in it for it in found)
+        eventually("only the node is named", lambda: cut_off() == ["east-1"])
 
 
 @open_bug("healthy-with-a-link-cut", "no finding names the links")

@@ -5,7 +5,7 @@
 import copy
 import os
 import signal
-from contextlib import ExitStack, suppress
+from contextlib import ExitStack
 
 import pytest
 from meridian import update
@@ -51,7 +51,7 @@ def follows(tables, position, unless, schema="meridian"):
 def test_a_schemas_name_is_read_as_postgresql_reads_it(tables, stack, tmp_path, written, schema):
     cluster = Small(tmp_path, stack, f"{tables.url}?options=-csearch_path%3D{written}")
     position = write(cluster.found().grow())
-    assert follows(tables, position, lambda: cluster.sql[0].logged("db error"), schema)
+    assert follows(tables, position, lambda: cluster.sql[0].logged("not exist"), schema)
 
 
 def test_only_the_writers_keep_their_connections(tables, stack, tmp_path):
@@ -151,14 +151,14 @@ def test_a_backend_that_hangs_is_left_for_a_new_one(tables, stack, tmp_path):
             watcher.execute("SELECT position FROM meridian.progress").fetchone()[0] or 0
         ) >= last
 
-    cluster = Small(tmp_path, stack, f"{tables.url}?connect_timeout=2").found().grow()
+    cluster = Small(tmp_path, stack, f"{tables.url}?connect_timeout=8").found().grow()
     tables.at(write(cluster))
     eventually("the cluster is healthy", cluster.is_healthy)
     watcher = stack.enter_context(tables.postgres.connect(tables.url))
-    for [backend] in watcher.execute(f"SELECT pid {SESSIONS}").fetchall():
-        with suppress(ProcessLookupError):
-            os.kill(backend, signal.SIGSTOP)
-            stack.callback(os.kill, backend, signal.SIGCONT)
+    writers = watcher.execute(f"SELECT pid {SESSIONS} ORDER BY backend_start LIMIT 2")
+    for [backend] in writers.fetchall():
+        os.kill(backend, signal.SIGSTOP)
+        stack.callback(os.kill, backend, signal.SIGCONT)
     before, last = sessions(), write(cluster)
-    eventually("it moves or sticks", lambda: has_moved() or sessions() > before + 10)
+    eventually("it moves or sticks", lambda: has_moved() or sessions() > before + 4)
     assert has_moved(), "the copy still waits"

@@ -172,17 +172,17 @@ async fn a_cluster_from_init_serves_once_bootstrapped_and_after_its_leader_is_st
 #[tokio::test]
 async fn a_role_that_a_change_has_yet_to_start_is_no_reason_to_restart() {
     let demo = crate::harness::DemoProcess::start();
-    let advises_a_restart = async || {
-        let mut polled = ClusterStatus::take(&demo.cluster).await;
+    let advises_a_restart = |mut polled: ClusterStatus| {
         polled.nodes.iter_mut().flatten().for_each(|node| node.roles.clear());
         let findings = meridian_admin::diagnose(&polled.cluster, polled.symptoms());
-        findings.iter().any(|it| it.advice.contains("same cluster file")).then_some(())
+        findings.iter().any(|it| it.advice.contains("same cluster file"))
     };
-    eventually("the founding file is blamed", advises_a_restart).await;
+    let poll = async |is_changed: bool| {
+        let polled = ClusterStatus::take(&demo.cluster).await;
+        (polled.is_complete() && (polled.cluster.version().number > 0) == is_changed)
+            .then_some(polled)
+    };
+    assert!(advises_a_restart(eventually("all answer", async || poll(false).await).await));
     demo.command("retention set 30d");
-    let is_changed = async || {
-        (ClusterStatus::take(&demo.cluster).await.cluster.version().number > 0).then_some(())
-    };
-    eventually("a node has the change", is_changed).await;
-    assert_eq!(advises_a_restart().await, None);
+    assert!(!advises_a_restart(eventually("it is changed", async || poll(true).await).await));
 }
