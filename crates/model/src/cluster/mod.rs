@@ -96,7 +96,9 @@ impl Cluster {
     #[must_use]
     pub fn updated_to(&self, mut later: Self) -> Self {
         later.config.file.secure = self.is_secure();
-        if let ([own], [logged]) = (self.nodes(), &mut later.config.file.nodes[..]) {
+        if later.present_nodes().eq([0])
+            && let ([own], [logged, ..]) = (self.nodes(), &mut later.config.file.nodes[..])
+        {
             *logged = NodeConfig { roles: std::mem::take(&mut logged.roles), ..own.clone() };
         }
         later

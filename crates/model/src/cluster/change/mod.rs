@@ -130,6 +130,7 @@ impl Cluster {
                 Ok(())
             }
             Change::SetRetention(age) => {
+                allow!(age != Some(Duration::ZERO), "a retention cannot be 0");
                 self.config.retention = age;
                 Ok(())
             }
@@ -225,6 +226,12 @@ impl Cluster {
         );
         allow!(self.node_named(name).is_none(), "the name {name} has been used; choose another");
         for other in self.present_nodes().map(|other| &self.nodes()[other]) {
+            allow!(
+                !other.peer.ends_with(":0"),
+                "{} has no fixed port for other nodes, as after a bare `meridian start`; to grow, \
+                 restore a backup into a cluster from `meridian init`",
+                other.name
+            );
             for address in [&other.api, &other.peer] {
                 let is_free = ![&node.api, &node.peer].contains(&address);
                 allow!(is_free, "{} already has the address {address}", other.name);

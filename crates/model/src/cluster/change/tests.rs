@@ -178,3 +178,33 @@ proptest! {
         prop_assert_eq!(Cluster::decode(&cluster.encode()).unwrap().config, cluster.config);
     }
 }
+
+#[test]
+fn a_retention_of_zero_is_refused() {
+    let set = |age| with_spares().apply(&Change::SetRetention(age));
+    assert!(set(Some(Duration::ZERO)).is_err());
+    assert_eq!([set(None), set(Some(Duration::from_secs(1)))], [Ok(()), Ok(())]);
+}
+
+fn lone_node(api: &str, peer: &str) -> Cluster {
+    let mut file = ClusterFile::compact(ClusterId(1), &["east"], 1, 1);
+    (file.nodes[0].api, file.nodes[0].peer) = (api.into(), peer.into());
+    Cluster::new(file).unwrap()
+}
+
+#[test]
+fn no_node_is_admitted_beside_one_that_it_could_not_dial() {
+    let refusal = lone_node("host:1", "host:0").apply(&admit("east-2", "east", None));
+    assert!(refusal.unwrap_err().to_string().contains("east-1 has no fixed port"));
+}
+
+#[test]
+fn a_node_that_is_alone_again_goes_by_its_own_settings() {
+    let (mut logged, edited) = (lone_node("host:1", "host:2"), lone_node("host:3", "host:2"));
+    let api = |logged: &Cluster| edited.updated_to(logged.clone()).nodes()[0].api.clone();
+    logged.apply(&admit("east-2", "east", None)).unwrap();
+    logged.apply(&Change::Dismiss(1)).unwrap();
+    assert_eq!(api(&logged), "host:1");
+    logged.apply(&Change::Remove(1)).unwrap();
+    assert_eq!(api(&logged), "host:3");
+}
