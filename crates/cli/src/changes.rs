@@ -1,18 +1,43 @@
 //! What the commands that change a running cluster have in common.
 
 use std::collections::BTreeSet;
+use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use anyhow::{Result, ensure};
-use meridian_admin::ClusterStatus;
-use meridian_model::{Lane, Peer, Region};
+use anyhow::{Context as _, Result, ensure};
+use meridian_admin::http::{self, HttpEndpoint};
+use meridian_admin::{ClusterStatus, fetch_configuration};
+use meridian_model::{Cluster, Lane, Peer, Region};
 use meridian_protocol::RegionHealth;
+use meridian_server::CONFIGURATION_PATH;
 
 use crate::output::note;
 
 pub(crate) const POLL: Duration = Duration::from_millis(250);
 /// A region that has only just lost a machine is given this long to elect new leaders.
 const FAILOVER: Duration = Duration::from_secs(5);
+const TOKEN_CHECK_TIMEOUT: Duration = Duration::from_secs(2);
+
+/// Polls the `wanted` nodes, for a command that waits. Silence may pass, but a refused token will not.
+pub(crate) async fn poll(
+    cluster: &Arc<Cluster>,
+    wanted: impl Fn(usize) -> bool,
+) -> Result<ClusterStatus> {
+    let status = ClusterStatus::take_of(cluster, wanted).await;
+    if status.nodes.iter().all(Result::is_err) {
+        let nodes = status.answers().map(|(node, _)| HttpEndpoint::of(cluster, node));
+        futures_util::future::try_join_all(nodes.map(require_accepted_token)).await?;
+    }
+    Ok(status)
+}
+
+/// Fails only if the node answers, and refuses the token.
+async fn require_accepted_token(node: HttpEndpoint<'_>) -> Result<()> {
+    if let Ok((401, _)) = http::request(node, CONFIGURATION_PATH, None, TOKEN_CHECK_TIMEOUT).await {
+        fetch_configuration(node).await.context("run this again with a valid token")?;
+    }
+    Ok(())
+}
 
 /// Returns a status in which each of these regions can take part in a change, or fails.
 pub(crate) async fn await_open_regions(

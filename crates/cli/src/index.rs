@@ -17,7 +17,6 @@ use meridian_model::{
 use meridian_protocol::timing::INDEX_LEASE;
 use serde_json::json;
 
-use crate::attributes::listed_name;
 use crate::context::{Exit, GlobalArgs};
 use crate::reshard::replace_sets;
 
@@ -27,7 +26,7 @@ const FENCE_TIMEOUT: Duration = Duration::from_secs(60);
 pub(crate) enum IndexCommand {
     /// Make attributes searchable, in the data that is already there too.
     Add {
-        #[arg(value_name = "ATTRIBUTE", required = true, value_parser = listed_name)]
+        #[arg(value_name = "ATTRIBUTE", required = true, value_parser = added_name)]
         attributes: Vec<Name>,
         /// How they are searched
         #[arg(long, value_parser = index_kind(), default_value = "exact")]
@@ -35,7 +34,7 @@ pub(crate) enum IndexCommand {
     },
     /// Make attributes unsearchable, and free their indexes' space. Their values stay.
     Drop {
-        #[arg(value_name = "ATTRIBUTE", required = true)]
+        #[arg(value_name = "ATTRIBUTE", required = true, value_parser = one_name)]
         attributes: Vec<Name>,
         /// Drop only this kind [default: every kind]
         #[arg(long, value_parser = index_kind())]
@@ -43,6 +42,21 @@ pub(crate) enum IndexCommand {
     },
     /// Show which attributes are searchable.
     List,
+}
+
+/// `init` reads `a,b` as two names, though one may have a comma. So that needs JSON's quotes.
+fn one_name(text: &str) -> Result<Name, &'static str> {
+    match serde_json::from_str::<String>(text) {
+        Ok(quoted) => Ok(quoted.into()),
+        Err(_) if text.contains(',') => {
+            Err(r#"put spaces between names, or write one that has a comma as '"a,b"'"#)
+        }
+        Err(_) => Ok(text.into()),
+    }
+}
+
+fn added_name(text: &str) -> Result<Name, &'static str> {
+    one_name(text.trim())
 }
 
 fn index_kind() -> impl TypedValueParser<Value = IndexKind> {

@@ -1,15 +1,12 @@
 //! `start --join`: fetches a new node's first configuration from a running one.
 
-use std::time::Duration;
-
 use anyhow::{Context as _, Result};
 use meridian_admin::http::HttpEndpoint;
 use meridian_admin::{fetch_configuration, follow_to};
 use meridian_model::{Cluster, Credentials};
 
+use crate::changes::{POLL, poll};
 use crate::context::block_on;
-
-const POLL: Duration = Duration::from_millis(250);
 
 /// Waits until the cluster has a node of this name, so `node add` may come before or after.
 pub(crate) fn configuration(
@@ -34,10 +31,15 @@ pub(crate) fn configuration(
             tokio::time::sleep(POLL).await;
             // The seed may be cut off, or removed. Or it may be the only node in reach.
             let others = follow_to(&cluster, has_node).await;
-            cluster = match has_node(&others) {
-                true => others,
-                false => fetch_configuration(seed).await.ok().filter(has_node).unwrap_or(others),
-            };
+            if has_node(&others) {
+                return Ok(others);
+            }
+            let fetched = fetch_configuration(seed).await;
+            if fetched.is_err() {
+                // This fails if the token has lapsed meanwhile.
+                poll(&others.clone().into(), |_| true).await?;
+            }
+            cluster = fetched.ok().filter(has_node).unwrap_or(others);
         }
         Ok(cluster)
     })

@@ -14,7 +14,7 @@ use meridian_model::{Attributes, Cluster, StoreKind};
 use serde_json::json;
 use tokio::time::sleep;
 
-use crate::changes::{POLL, await_open_regions, show_new};
+use crate::changes::{POLL, await_open_regions, poll, show_new};
 use crate::context::{Exit, GlobalArgs};
 
 /// Progress is also shown whenever a stage ends.
@@ -82,14 +82,14 @@ pub(crate) async fn replace_sets(
             last_shown = Some((version, Instant::now()));
         }
         sleep(2 * POLL).await;
-        ClusterStatus::take(&status.cluster).await
+        poll(&status.cluster, |_| true).await
     };
     if !unbuilt(&status.cluster, wanted)?.is_empty() {
         let regions = Vec::from_iter(status.cluster.regions());
         status = await_open_regions(status, &regions).await?;
     }
     while unbuilt(&status.cluster, wanted)?.keys().any(|it| status.cluster.awaits_retirement(*it)) {
-        status = poll_again(status).await;
+        status = poll_again(status).await?;
     }
     let draft = |cluster: &Cluster| {
         let mut plan = meridian_steward::Placement::new(cluster, status.silent(), status.disks());
@@ -112,7 +112,7 @@ pub(crate) async fn replace_sets(
                 return Ok(status.cluster);
             }
         }
-        status = poll_again(status).await;
+        status = poll_again(status).await?;
     }
 }
 

@@ -7,11 +7,12 @@ mod progress;
 mod request;
 
 use std::collections::BTreeMap;
+use std::fs::File;
 use std::sync::Arc;
 
 use anyhow::{Context as _, Result, ensure};
-use meridian_admin::{ClusterStatus, amend};
-use meridian_api::trust::Authority;
+use meridian_admin::{ClusterStatus, amend, confirm};
+use meridian_api::trust::{Authority, Secrets};
 use meridian_model::Cluster;
 use meridian_model::cluster::{NodeConfig, RoleName};
 use meridian_steward::DiskUse;
@@ -62,7 +63,7 @@ pub(crate) async fn run(context: &GlobalArgs, command: NodeCommand) -> Result<Ex
     let rehearsal = request.plan(&status.cluster, &status)?;
     if !request.newcomers.is_empty() {
         let admitted = admit(context, &status.cluster, &rehearsal.cluster, &mut request).await?;
-        status = progress::await_newcomers(admitted, &request.newcomers).await;
+        status = progress::await_newcomers(admitted, &request.newcomers).await?;
     }
     let cluster = amend(&status.cluster, |now| Ok(request.plan(now, &status)?.changes)).await?;
     let (cluster, moves) = progress::watch(cluster, &request).await?;
@@ -141,6 +142,10 @@ async fn admit(
     planned: &Cluster,
     request: &mut NodeRequest,
 ) -> Result<Cluster> {
+    let needs_certificates = cluster.is_secure() && !request.admissions(cluster).is_empty();
+    // Another command that shares these secrets may be adding a node of the same name.
+    let _lock = needs_certificates.then(|| lock_certificates(&context.secrets()?)).transpose()?;
+    let cluster = &confirm(cluster).await?;
     for node in request.newcomers.iter_mut().filter(|it| cluster.node_named(&it.name).is_none()) {
         if cluster.is_secure() {
             let secrets = context.secrets()?;
@@ -161,4 +166,10 @@ async fn admit(
     let admitted = amend(cluster, |now| Ok(request.admissions(now))).await?;
     context.remember(&admitted);
     Ok(admitted)
+}
+
+fn lock_certificates(secrets: &Secrets) -> Result<File> {
+    let path = secrets.authority().with_extension("lock");
+    let locked = File::create(&path).and_then(|file| file.lock().map(|()| file));
+    locked.with_context(|| format!("cannot lock {}, to make certificates", path.display()))
 }

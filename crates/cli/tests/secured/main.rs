@@ -3,6 +3,7 @@
 #![allow(clippy::disallowed_methods, clippy::disallowed_types, reason = "these tests do IO")]
 
 mod addresses;
+mod changes;
 mod demo;
 mod endpoints;
 mod quotas;
@@ -17,7 +18,7 @@ use meridian_admin::new_cluster_id;
 use meridian_api::trust::{Authority, Quota, Rights, Secrets};
 use meridian_client::{Client, Config};
 use meridian_lab::local::{LocalCluster, LocalOptions};
-use meridian_model::cluster::ClusterFile;
+use meridian_model::cluster::{ClusterFile, NodeConfig};
 use meridian_model::{Credentials, Region};
 use serde_json::Value;
 use tempfile::TempDir;
@@ -33,8 +34,13 @@ struct SecuredCluster {
 impl SecuredCluster {
     /// Three nodes, which talk to each other over TLS.
     async fn start() -> Self {
+        Self::start_with(|_| ()).await
+    }
+
+    async fn start_with(edit: impl FnOnce(&mut Vec<NodeConfig>)) -> Self {
         let mut layout = ClusterFile::example(new_cluster_id(), &["east"], 3, 2);
         layout.nodes.iter_mut().for_each(|node| node.cores = Some(1));
+        edit(&mut layout.nodes);
         let dir = tempfile::tempdir().unwrap();
         let options = LocalOptions::new(BINARY, dir.path());
         let local = LocalCluster::start(ClusterFile { secure: true, ..layout }, options).await;
