@@ -43,7 +43,9 @@ pub(crate) struct Supervisor {
     pub(crate) folder: Arc<NodeFolder>,
     /// The folders of roles that are no longer placed here.
     leftovers: BTreeSet<RoleName>,
-    deletions: BTreeMap<RoleName, JoinHandle<Result<()>>>,
+    deletions: BTreeMap<RoleName, JoinHandle<()>>,
+    /// The leftovers that have been logged as impossible to rename.
+    immovable: BTreeSet<RoleName>,
     cores: usize,
     recipes: Recipes,
     background: Handle,
@@ -71,6 +73,7 @@ impl Supervisor {
             folder,
             leftovers: BTreeSet::new(),
             deletions: BTreeMap::new(),
+            immovable: BTreeSet::new(),
             cores,
             recipes: recipes.clone(),
             background: background.clone(),
@@ -115,12 +118,15 @@ impl Supervisor {
         for &role in after.inboxes.keys().filter(|role| !before.inboxes.contains_key(role)) {
             let (folder, cluster) = (Arc::clone(&folder), Arc::clone(&cluster));
             if spawn_blocking(move || folder.has_another_lane_of(&cluster, role)).await? {
-                self.begin_deleting(role.into()).await?;
+                // The role must not start on another lane's votes.
+                self.begin_deleting(role.into()).await??;
             }
         }
         let editions = cluster.editions();
         let save = move || {
-            folder.save_configuration(&cluster).map(|()| folder.role_folders(&cluster, admin.index))
+            folder
+                .save_configuration(&cluster, admin.index)
+                .map(|()| folder.role_folders(&cluster, admin.index))
         };
         let folders = spawn_blocking(save).await?.context("cannot save the configuration")?;
         editions.enforce()?;
@@ -128,35 +134,41 @@ impl Supervisor {
         self.start_roles(&resources, folders)
     }
 
+    /// A folder that cannot be renamed stays a leftover, so the steward orders this again.
     pub(crate) async fn discard(&mut self, role: RoleName) -> Result<()> {
-        if self.leftovers.remove(&role) { self.begin_deleting(role).await } else { Ok(()) }
+        if self.leftovers.contains(&role)
+            && let Err(error) = self.begin_deleting(role).await?
+            && self.immovable.insert(role)
+        {
+            tracing::warn!("{error:#}");
+        }
+        Ok(())
     }
 
     /// The folders of roles that are no longer placed here, until each is wholly deleted.
     pub(crate) async fn leftovers(&mut self) -> Result<BTreeSet<RoleName>> {
         for (_, deletion) in Vec::from_iter(self.deletions.extract_if(.., |_, it| it.is_finished()))
         {
-            deletion.await??;
+            deletion.await?;
         }
         Ok(self.leftovers.iter().chain(self.deletions.keys()).copied().collect())
     }
 
     /// Deleting may take minutes, and a node that answered no poll meanwhile would be taken for dead.
-    async fn begin_deleting(&mut self, role: RoleName) -> Result<()> {
+    /// The inner error says that the folder could not even be renamed.
+    async fn begin_deleting(&mut self, role: RoleName) -> Result<Result<()>> {
         if let Some(earlier) = self.deletions.remove(&role) {
-            earlier.await??;
+            earlier.await?;
         }
-        let failure = move || format!("cannot delete the folder of {role}");
         let folder = Arc::clone(&self.folder);
-        spawn_blocking(move || folder.discard(role)).await?.with_context(failure)?;
-        let folder = Arc::clone(&self.folder);
-        let delete = move || {
-            folder.delete_discarded(role).with_context(failure)?;
-            tracing::info!(%role, "deleted the folder of a role that now runs elsewhere");
-            Ok(())
-        };
-        self.deletions.insert(role, spawn_blocking(delete));
-        Ok(())
+        let renamed = spawn_blocking(move || folder.discard(role)).await?;
+        if renamed.is_ok() {
+            let folder = Arc::clone(&self.folder);
+            let delete = move || folder.delete_discarded(|it| it == role);
+            self.deletions.insert(role, spawn_blocking(delete));
+            self.leftovers.remove(&role);
+        }
+        Ok(renamed.with_context(|| format!("cannot rename the old folder of {role}, to delete it")))
     }
 
     fn start_roles(

@@ -136,7 +136,7 @@ fn keep_measuring(space: &Weak<SpaceMonitor>) {
     }
 }
 
-pub(crate) fn is_full(error: &io::Error) -> bool {
+pub fn is_full(error: &io::Error) -> bool {
     matches!(error.kind(), ErrorKind::StorageFull | ErrorKind::QuotaExceeded)
 }
 

@@ -141,3 +141,75 @@ async fn what_cannot_be_built_is_refused_before_anything_changes() {
     is_refused("index add colour", "west is down or cut off");
     assert_eq!(demo.command("status")["configuration"], 0);
 }
+
+#[cfg(target_os = "linux")]
+#[tokio::test]
+async fn a_node_with_no_room_to_save_the_configuration_deletes_abandoned_shards() {
+    abandon_on_a_full_disk(None, crate::support::TIMEOUT).await;
+}
+
+// Known issue: abandon-never-frees-a-full-disk.
+#[cfg(target_os = "linux")]
+#[tokio::test]
+#[should_panic(expected = "the full node keeps the abandoned shard")]
+async fn a_node_with_no_room_to_save_an_earlier_change_deletes_abandoned_shards() {
+    abandon_on_a_full_disk(Some("retention set 90d"), crate::support::TIMEOUT / 6).await;
+}
+
+#[cfg(target_os = "linux")]
+async fn abandon_on_a_full_disk(earlier_change: Option<&str>, patience: std::time::Duration) {
+    use meridian_model::cluster::{Change, SetPlan};
+    use meridian_model::{Cluster, StoreKind};
+
+    let demo =
+        DemoProcess::under(include_str!("no_room.c"), |root| vec![("FULL", root.join("full"))]);
+    let (kind, stripes) = (StoreKind::Kv, demo.cluster.file().stripes);
+    // A dead node has copies too, so the build cannot end.
+    demo.fault("kill west-3");
+    let hosts = ["east-1", "central-1", "west-3"].map(|it| demo.cluster.node_named(it).unwrap());
+    let plan =
+        SetPlan { kind, attributes: Default::default(), hosts: vec![hosts.into(); stripes.into()] };
+    let build = |now: &Cluster| {
+        Ok(Vec::from_iter(now.building(kind).is_none().then(|| Change::Build(plan.clone().into()))))
+    };
+    meridian_admin::amend(&demo.cluster, build).await.unwrap();
+    let until = async |node: &str, exists: bool| {
+        let shard = demo.path(node).join(format!("kv-{stripes}"));
+        eventually("a shard comes or goes", async || (shard.exists() == exists).then_some(())).await
+    };
+    until("east-1", true).await;
+    until("central-1", true).await;
+    let saved = eventually("the other regions have built theirs", async || {
+        let saved = meridian_server::saved_configuration(&demo.path("east-1")).unwrap()?;
+        (saved.building(kind)?.passed.len() == 2).then(|| saved.version())
+    });
+    let (saved, address) = (saved.await, demo.gateway("east-1").0);
+    std::fs::write(demo.root.path().join("full"), "").unwrap();
+    if let Some(change) = earlier_change {
+        complete(demo.root.path(), change).await;
+        let has_heard = async || {
+            let heard = meridian_admin::fetch_configuration((&address).into()).await.ok()?;
+            (heard.version() > saved).then_some(())
+        };
+        eventually("the full node hears of the change", has_heard).await;
+    }
+    complete(demo.root.path(), "reshard --abandon").await;
+    until("central-1", false).await;
+    let freed = tokio::time::timeout(patience, until("east-1", false)).await;
+    freed.expect("the full node keeps the abandoned shard");
+}
+
+#[tokio::test]
+async fn a_comma_in_an_attribute_to_index_is_refused_unless_the_name_is_quoted() {
+    let root = tempfile::tempdir().unwrap();
+    let (dir, _node) =
+        (root.path(), RunningCommand::until_ready(root.path(), "start --listen 127.0.0.1:0"));
+    let (code, printed) = run(dir, "index add carrier,origin");
+    assert!(code != 0 && printed.contains("comma"), "{printed}");
+    for (verb, left) in [("add", json!(["net,kg"])), ("drop", json!([]))] {
+        assert_eq!(
+            complete(dir, &format!("index {verb} \"net,kg\"")).await["indexes"]["exact"],
+            left
+        );
+    }
+}

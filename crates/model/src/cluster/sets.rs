@@ -138,6 +138,14 @@ impl Cluster {
         self.set_of(role).is_some_and(|set| set.stage != SetStage::Serving)
     }
 
+    /// Whether it is a shard that was given up while it was being built. Once a later set serves, that
+    /// can no longer be told.
+    pub fn is_abandoned(&self, role: RoleName) -> bool {
+        self.set_of(role).is_some_and(|set| {
+            set.stage == SetStage::Gone && set.first > self.serving(set.kind).first
+        })
+    }
+
     pub fn is_being_built(&self, role: Peer) -> bool {
         self.changing_sets().any(|set| set.stage == SetStage::Building && set.has(role))
     }

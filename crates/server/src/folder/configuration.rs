@@ -10,8 +10,7 @@ use bytes::Bytes;
 use meridian_model::cluster::{RoleName, Version};
 use meridian_model::{Cluster, Format, Peer, codec};
 use meridian_steward::DiskUse;
-use meridian_storage::space::size_of_folder;
-use meridian_storage::volume::{FileSystem, Volume};
+use meridian_storage::space::{is_full, size_of_folder};
 
 use super::files::write_durably;
 use super::stamps::{self, RoleOwner, Stamp};
@@ -19,8 +18,6 @@ use super::{NodeFolder, folder_name};
 
 /// Absent until the cluster first changes.
 const CONFIGURATION_FILE: &str = "configuration";
-/// A folder is given this extension before it is deleted, so that no role ever finds half of it.
-const DISCARDED: &str = ".discarded";
 
 /// `None` if it is damaged, too: the node then learns it again from the others.
 pub fn saved_configuration(dir: &Path) -> Result<Option<Cluster>> {
@@ -31,13 +28,19 @@ pub fn saved_configuration(dir: &Path) -> Result<Option<Cluster>> {
 }
 
 impl NodeFolder {
-    pub(crate) fn save_configuration(&self, cluster: &Cluster) -> io::Result<()> {
+    pub(crate) fn save_configuration(&self, cluster: &Cluster, node: usize) -> io::Result<()> {
         let path = self.path.join(CONFIGURATION_FILE);
         let sealed = codec::seal(Format::Folder, &cluster.encode());
         if cluster.version() == Version::default() || fs::read(&path).is_ok_and(|it| it == sealed) {
             return Ok(());
         }
-        self.space.retry_until_space(|| write_durably(&path, &sealed))
+        self.space.retry_until_space(|| {
+            let saved = write_durably(&path, &sealed);
+            if saved.as_ref().is_err_and(is_full) {
+                self.delete_abandoned(cluster, node);
+            }
+            saved
+        })
     }
 
     /// The roles that have a folder here. An operator's own may be named like one, and must never be
@@ -47,7 +50,7 @@ impl NodeFolder {
             let found = RoleOwner::of(cluster, holder).check(&self.of(holder));
             found.is_ok_and(|stamp| stamp != Stamp::Missing || holder.lane().is_some())
         };
-        let mut roles = self.folders_named_as_roles("");
+        let mut roles = self.named_roles();
         let region = cluster.region_of(node);
         roles.retain(|role| match *role {
             // Its set may be gone, and have no holders.
@@ -60,41 +63,25 @@ impl NodeFolder {
         roles
     }
 
-    fn folders_named_as_roles(&self, ending: &str) -> BTreeSet<RoleName> {
+    /// `ending` may follow the role's name any number of times.
+    pub(super) fn folders_named_as_roles(&self, ending: &str) -> Vec<(RoleName, PathBuf)> {
         let entries = fs::read_dir(&self.path).into_iter().flatten().flatten();
-        let names = entries.filter_map(|entry| entry.file_name().into_string().ok());
-        names
-            .filter_map(|it| it.strip_suffix(ending)?.replacen('-', "/", 1).try_into().ok())
-            .collect()
+        Vec::from_iter(entries.filter_map(|entry| {
+            let name = entry.file_name().to_str()?.trim_end_matches(ending).replacen('-', "/", 1);
+            Some((name.try_into().ok()?, entry.path()))
+        }))
+    }
+
+    fn named_roles(&self) -> BTreeSet<RoleName> {
+        self.folders_named_as_roles("").into_iter().map(|(role, _)| role).collect()
     }
 
     pub(crate) fn disk_use(&self) -> DiskUse {
         let size = |role| (role, size_of_folder(&self.path.join(folder_name(role))));
         DiskUse {
             spare_bytes: self.space.status().free_bytes.saturating_sub(2 * self.space.reserve()),
-            folders: self.folders_named_as_roles("").into_iter().map(size).collect(),
+            folders: self.named_roles().into_iter().map(size).collect(),
         }
-    }
-
-    fn discarded(&self, role: RoleName) -> PathBuf {
-        self.path.join(folder_name(role) + DISCARDED)
-    }
-
-    /// Only renames the folder, which is quick. Follow it with [`Self::delete_discarded`].
-    pub(crate) fn discard(&self, role: RoleName) -> io::Result<()> {
-        fs::rename(self.path.join(folder_name(role)), self.discarded(role))
-    }
-
-    pub(crate) fn delete_discarded(&self, role: RoleName) -> io::Result<()> {
-        let path = self.discarded(role);
-        FileSystem.sync_ancestors(&path)?;
-        if path.try_exists()? { fs::remove_dir_all(path) } else { Ok(()) }
-    }
-
-    pub(super) fn finish_discarding(&self) -> io::Result<()> {
-        self.folders_named_as_roles(DISCARDED)
-            .into_iter()
-            .try_for_each(|it| self.delete_discarded(it))
     }
 
     /// No replica is moved to a node that has another lane's folder. So such a folder was made by a

@@ -1,0 +1,103 @@
+//! Deletes the folders of roles that have left a node. A folder that will not go never stops the node.
+
+use std::io::ErrorKind;
+use std::path::PathBuf;
+use std::{fs, io};
+
+use meridian_model::Cluster;
+use meridian_model::cluster::RoleName;
+use meridian_storage::volume::{FileSystem, Volume};
+
+use super::{NodeFolder, folder_name};
+
+/// A folder is given this extension before it is deleted, so that no role ever finds half of it. If an
+/// earlier one is left, the extension is repeated.
+const DISCARDED: &str = "discarded";
+
+impl NodeFolder {
+    /// Only renames the folder, which is quick. Follow it with [`Self::delete_discarded`].
+    pub(crate) fn discard(&self, role: RoleName) -> io::Result<()> {
+        let path = self.path.join(folder_name(role));
+        let mut unused = path.with_added_extension(DISCARDED);
+        while unused.symlink_metadata().is_ok() {
+            unused.add_extension(DISCARDED);
+        }
+        unless_gone(fs::rename(path, unused))
+    }
+
+    /// What cannot be deleted is logged, and tried again at the next start.
+    pub(crate) fn delete_discarded(&self, is_wanted: impl Fn(RoleName) -> bool) {
+        for (role, path) in self.discarded().into_iter().filter(|(role, _)| is_wanted(*role)) {
+            let deleted = FileSystem.sync_ancestors(&path).and_then(|()| fs::remove_dir_all(&path));
+            match unless_gone(deleted) {
+                Ok(()) => {
+                    tracing::info!(%role, "deleted the folder of a role that now runs elsewhere");
+                }
+                Err(error) => {
+                    tracing::warn!(
+                        "cannot delete {}, which nothing needs: {error}",
+                        path.display()
+                    );
+                }
+            }
+        }
+    }
+
+    /// Makes room to save `cluster`, whose abandoned shards must have stopped. No steward can order
+    /// this, since the node answers none until it has saved.
+    pub(super) fn delete_abandoned(&self, cluster: &Cluster, node: usize) {
+        for role in self.role_folders(cluster, node) {
+            if cluster.is_abandoned(role) && self.discard(role).is_ok() {
+                self.delete_discarded(|it| it == role);
+            }
+        }
+    }
+
+    fn discarded(&self) -> Vec<(RoleName, PathBuf)> {
+        let mut folders = self.folders_named_as_roles(&format!(".{DISCARDED}"));
+        folders.retain(|(_, path)| path.extension().is_some());
+        folders
+    }
+}
+
+/// An operator may have deleted it already.
+fn unless_gone(outcome: io::Result<()>) -> io::Result<()> {
+    outcome.or_else(|error| if error.kind() == ErrorKind::NotFound { Ok(()) } else { Err(error) })
+}
+
+#[cfg(test)]
+mod tests {
+    use std::path::Path;
+
+    use meridian_model::ClusterId;
+    use meridian_model::cluster::ClusterFile;
+
+    use super::*;
+    use crate::folder::Provenance;
+
+    fn claim(dir: &Path) -> NodeFolder {
+        let cluster = Cluster::new(ClusterFile::compact(ClusterId(1), &["east"], 3, 1)).unwrap();
+        NodeFolder::claim(dir, Provenance::Unknown, &cluster, 0, None).unwrap()
+    }
+
+    #[test]
+    fn a_folder_that_somebody_has_deleted_counts_as_discarded() {
+        let dir = tempfile::tempdir().unwrap();
+        claim(dir.path()).discard(RoleName::Hub).unwrap();
+    }
+
+    #[test]
+    fn what_cannot_be_deleted_stops_no_start_and_no_later_deletion() {
+        let dir = tempfile::tempdir().unwrap();
+        drop(claim(dir.path()));
+        // Not even root can delete a file as a folder.
+        fs::write(dir.path().join("hub.discarded"), "").unwrap();
+        let (folder, entries) = (claim(dir.path()), || fs::read_dir(&dir).unwrap().count());
+        let before = entries();
+        fs::create_dir_all(dir.path().join("hub/log")).unwrap();
+        folder.discard(RoleName::Hub).unwrap();
+        drop(folder);
+        claim(dir.path());
+        assert_eq!(entries(), before);
+    }
+}
