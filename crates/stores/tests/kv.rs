@@ -268,3 +268,17 @@ fn rows_of_another_version_are_refused_and_kept_though_the_engine_can_read_them(
     assert_eq!(refusal, Some(StoreError::Version(UnknownVersion { format, found })));
     assert_eq!(engine().get(b"key").unwrap().as_deref(), Some(&b"value"[..]));
 }
+
+// Known issue: old-read-of-a-removed-value-expires.
+#[test]
+#[should_panic(expected = "the read cannot be checked")]
+fn an_old_read_of_a_value_is_checked_however_long_ago_that_was_removed() {
+    let store = open(Medium::Memory(&MemoryDisk::default())).unwrap();
+    fold(&*store, [set("e", "a", "1"), removal("e")]);
+    (0..150).for_each(|_| fold(&*store, []));
+    let attributes = Selection::only(["a"]);
+    let read = Read { entity: "e".into(), attributes, position: Position(1) };
+    let answer = store.answer(Position(2), &Query::Conflicts(vec![read])).unwrap();
+    let QueryAnswer::Conflicts(conflicts) = answer else { panic!("{answer:?}") };
+    assert_eq!(conflicts.expect("the read cannot be checked").len(), 1);
+}

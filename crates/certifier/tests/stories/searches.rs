@@ -65,3 +65,18 @@ fn entrants_are_found_among_thousands_of_other_writes_which_cost_the_search_noth
         assert_eq!(sends, 1);
     }
 }
+
+// Known issue: rewritten-hits-expire.
+#[test]
+#[should_panic(expected = "expired")]
+fn large_hits_that_are_written_again_with_the_same_value_are_no_conflict() {
+    let (mut harness, truck) = (StoryHarness::new(), "t".repeat(9_000));
+    let hits = Vec::from_iter((0..limits::TRANSACTION_HITS).map(|nth| format!("c{nth}")));
+    for (nth, some) in hits.chunks(100).enumerate() {
+        let sets = String::from_iter(some.iter().map(|hit| format!(" set={hit}.truck:{truck}")));
+        harness.run(&format!("transact r{nth} {sets}"));
+    }
+    let search = parse(&format!("truck:{truck}@0,{}", hits.join(",")));
+    let verdict = describe(&send(&mut harness, &search).0);
+    assert!(verdict.starts_with("committed"), "{verdict}");
+}

@@ -44,16 +44,18 @@ impl WatchPositions {
         plan: &ReadPlan,
         at: Position,
     ) {
-        let set = match (call, plan) {
-            (Call::Search { page: Some(_), .. }, ReadPlan::Search { first }) => {
-                cluster.set_of(RoleName::Store(StoreKind::Index, *first))
-            }
-            (Call::Scan { after: Some(_), .. }, ReadPlan::Whole) => {
-                Some(cluster.serving(StoreKind::Kv))
-            }
-            _ => None,
+        let values = Some(cluster.serving(StoreKind::Kv));
+        let sets = match (call, plan) {
+            (Call::Search { search, page: Some(_), .. }, ReadPlan::Search { first }) => [
+                cluster.set_of(RoleName::Store(StoreKind::Index, *first)),
+                values.filter(|_| !search.attributes.is_empty()),
+            ],
+            (Call::Scan { after: Some(_), .. }, ReadPlan::Whole) => [None, values],
+            _ => return,
         };
-        set.inspect(|set| set.shards().for_each(|shard| self.hold((set.kind, shard), at)));
+        for set in sets.into_iter().flatten() {
+            set.shards().for_each(|shard| self.hold((set.kind, shard), at));
+        }
     }
 
     fn hold(&mut self, shard: (StoreKind, Shard), position: Position) {

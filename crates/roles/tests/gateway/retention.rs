@@ -242,3 +242,54 @@ fn a_time_that_the_archive_has_forgotten_is_not_answered_from_the_present() {
         assert_eq!(gateway.ended(), [(1, Some(Code::TooOld))]);
     }
 }
+
+/// The kinds of store that hear of a reader at [`AT`] in the next two seconds.
+fn kinds_told(gateway: &mut TestGateway) -> BTreeSet<StoreKind> {
+    let asked = (0..20).flat_map(|_| {
+        gateway.wait(100);
+        gateway.hear_hub(progress(1, 30), metadata(Some(1)));
+        gateway.tick().queries
+    });
+    BTreeSet::from_iter(asked.filter_map(|(copy, asked)| match (copy, asked.query) {
+        (Peer::Store { kind, .. }, Query::Events { after: AT, .. }) => Some(kind),
+        _ => None,
+    }))
+}
+
+#[test]
+fn a_search_with_values_that_is_being_paged_holds_the_key_value_store_too() {
+    let ([_, (mut call, _), _], mut gateway) = (pinned_calls(), TestGateway::new(cluster(1, 1, 1)));
+    let Call::Search { search, .. } = &mut call else { unreachable!() };
+    search.attributes.push("status".into());
+    gateway.hear_hub(progress(1, 30), metadata(Some(1)));
+    for nth in 0..2 {
+        gateway.call(call.clone());
+        let hits = vec![(query::Ordinal(nth), Key::from(format!("shipment/{nth}")))];
+        let asked = gateway.tick().queries.remove(0);
+        gateway.answer(&asked, 30, Ok(QueryAnswer::Hits { hits, more: true }));
+        let asked = gateway.tick().queries.remove(0);
+        gateway.answer(&asked, 30, found(&asked, &Default::default(), 0));
+        match (&mut call, gateway.result().unwrap().unwrap().reply) {
+            (Call::Search { page, .. }, api::Reply::Search { next_page, .. }) => *page = next_page,
+            other => panic!("{other:?}"),
+        }
+    }
+    assert_eq!(kinds_told(&mut gateway), [StoreKind::Kv, StoreKind::Index].into());
+}
+
+// Known issue: long-snapshot-cannot-be-followed.
+#[test]
+#[should_panic(expected = "the stream keeps nothing for it")]
+fn a_snapshots_page_holds_the_stream_that_is_to_be_followed_from_there() {
+    let ([.., (mut scan, page)], mut gateway) =
+        (pinned_calls(), TestGateway::new(cluster(1, 1, 1)));
+    let Call::Scan { after, .. } = &mut scan else { unreachable!() };
+    *after = Some("shipment/1".into());
+    gateway.hear_hub(progress(1, 30), metadata(Some(1)));
+    gateway.call(scan);
+    let asked = gateway.tick().queries.remove(0);
+    gateway.answer(&asked, 30, Ok(page));
+    let told = kinds_told(&mut gateway);
+    assert!(told.contains(&StoreKind::Kv));
+    assert!(told.contains(&StoreKind::Stream), "the stream keeps nothing for it");
+}

@@ -85,7 +85,7 @@ pub trait Schema: Sized + Send + Sync + 'static {
         Position::ZERO
     }
 
-    /// See [`Store::retention`]. `None` if that follows the horizon. Its floor may rise with no
+    /// Its own part of [`Store::retention`], beside the horizon. Its floor may rise with no
     /// `apply`.
     fn retention(&self) -> Option<Retention> {
         None
@@ -432,8 +432,12 @@ impl<S: Schema> Store for EngineStore<S> {
 
     fn retention(&self) -> Retention {
         let schema = self.schema.try_read().ok();
-        let own = schema.and_then(|schema| schema.as_ref()?.retention());
-        own.unwrap_or_else(|| lock(&self.progress).retention)
+        let own = schema.and_then(|schema| schema.as_ref()?.retention()).unwrap_or_default();
+        let by_age = lock(&self.progress).retention;
+        Retention {
+            floor: own.floor.max(by_age.floor),
+            is_over_budget: own.is_over_budget || by_age.is_over_budget,
+        }
     }
 
     fn answer_under(&self, meter: &QueryMeter, at: Position, query: &Query) -> AnswerResult {

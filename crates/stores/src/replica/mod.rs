@@ -263,7 +263,7 @@ impl StoreReplica {
             seedings: 0,
             donor: Donor::new(boot),
             queries: QueryScheduler::default(),
-            subscribers: Subscribers::new(now, store.retention()),
+            subscribers: Subscribers::new(now, kind, store),
             last_read: Some(now).filter(|_| {
                 matches!(kind, StoreKind::Index | StoreKind::Stream)
                     && store.applied() != Watermark::default()

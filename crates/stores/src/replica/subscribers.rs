@@ -6,9 +6,9 @@
 use std::time::Duration;
 
 use meridian_model::query::Query;
-use meridian_model::{Instant, Position};
+use meridian_model::{Instant, Position, StoreKind};
 
-use crate::Retention;
+use crate::{Retention, Store};
 
 /// A subscriber counts for at least this long after each query, and for at most twice as long.
 const LEASE: Duration = Duration::from_secs(60);
@@ -27,8 +27,12 @@ pub(super) struct Subscribers {
 
 impl Subscribers {
     /// What was kept for subscribers before a restart is kept until they have had time to return.
-    pub(super) fn new(now: Instant, Retention { floor, is_over_budget }: Retention) -> Self {
-        let oldest = [is_over_budget.then_some(floor), None];
+    /// A listing may have been about to need that, so it is always waited for.
+    pub(super) fn new(now: Instant, kind: StoreKind, store: &dyn Store) -> Self {
+        let Retention { floor, is_over_budget } = store.retention();
+        let may_be_listed = matches!(kind, StoreKind::Kv | StoreKind::Index)
+            && store.applied().position > Position::ZERO;
+        let oldest = [(is_over_budget || may_be_listed).then_some(floor), None];
         Self { oldest, period_ends: now + LEASE, head: (Position::ZERO, now), floor }
     }
 

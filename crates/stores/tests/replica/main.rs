@@ -3,6 +3,7 @@
 #[path = "../common/mod.rs"]
 mod common;
 mod expedite;
+mod readers;
 mod refill;
 mod replay;
 mod seeding;

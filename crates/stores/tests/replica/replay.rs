@@ -211,3 +211,14 @@ fn a_new_shard_of_the_archive_forgets_what_the_old_one_has_though_the_log_still_
     world.catch_up();
     assert!(is_forgotten(&*world.copies[&new].store));
 }
+
+// Known issue: lost-stream-is-not-rebuilt.
+#[test]
+#[should_panic(expected = "the stream has no donor")]
+fn a_stream_with_no_copy_left_is_rebuilt_from_the_archive() {
+    let me = of_kind(StoreKind::Stream, ME);
+    let (mut world, _) = orphaned(0, me, &[archive(ME)]);
+    world.until(|world| world.status(me).lacks_donor || world.status(me).seedings > 0);
+    assert!(!world.status(me).lacks_donor, "the stream has no donor");
+    world.catch_up();
+}
