@@ -203,3 +203,16 @@ def test_two_restores_of_one_history_do_not_mix_their_chunks(tmp_path):
             second = Process([BINARY, *words, file], tmp_path / "second.log")
             assert "another restore" in refusal(*words, file)
         assert "error" not in meridian(*words, new.file)
+
+
+def test_a_restore_does_not_succeed_while_a_region_takes_the_log_for_empty(tmp_path):
+    with Cluster.alone(tmp_path / "old") as old:
+        fill(old)
+        old.run("backup", "--to", tmp_path / "backup")
+    with Cluster.demo(tmp_path / "new", "--empty") as new:
+        words = "restore", "--from", tmp_path / "backup", "--cluster", new.file
+        with new.fault("cut", "west"):
+            call(new, "read", entities=KEYS, latest=True, timeout_ms=60_000)
+            assert "west has not heard" in refusal(*words)
+        eventually("the demo is healthy", new.is_healthy)
+        assert "error" not in meridian(*words)

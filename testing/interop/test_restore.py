@@ -3,6 +3,7 @@
 # mypy: allow-untyped-defs
 
 import subprocess
+from datetime import UTC, datetime
 
 import pytest
 
@@ -124,12 +125,15 @@ def test_a_request_that_the_retention_has_deleted_does_not_run_again_after_a_res
 def test_a_history_that_is_ahead_of_the_clocks_restores_and_its_times_never_fall(tmp_path):
     source, steps = ROOT / "crates/cli/tests/processes/stepped_date.c", tmp_path / "steps"
     subprocess.run(["cc", "-shared", "-fPIC", "-o", tmp_path / "date.so", source], check=True)
-    with steps.open("wb") as seconds:
-        seconds.truncate(365 * 86_400)
     env = {"LD_PRELOAD": str(tmp_path / "date.so"), "STEPS": str(steps)}
     with Cluster.alone(tmp_path / "ahead", env=env) as old:
-        write(old, 1)
+        write(old, 0)
+        with steps.open("wb") as seconds:
+            seconds.truncate(365 * 86_400)
+        write(old.restart(), 1)
         second = restored(old, tmp_path / "second")
+        words = "restore", "--from", tmp_path / "second/backup", "--dir", tmp_path / "now"
+        assert "use --at" in refusal(*words, "--at-time", datetime.now(UTC).isoformat())
         lost = write(old, 2)
     with second:
         # A restart must still leap past any position that it may have lost.
@@ -138,7 +142,7 @@ def test_a_history_that_is_ahead_of_the_clocks_restores_and_its_times_never_fall
         with restored(second, tmp_path / "third") as third:
             write(third, 5)
             times = [it["time"] for it in call(third, "history", entity=KEYS[0])["changes"]]
-    assert (len(times), times) == (4, sorted(times))
+    assert (len(times), times) == (5, sorted(times))
 
 
 def test_a_folder_that_was_started_without_the_backups_attributes_is_refused(tmp_path):

@@ -73,6 +73,7 @@ pub async fn restore(
         }
     };
     until_built(cluster, restore, stage, progress).await?;
+    until_every_region_knows(cluster).await?;
     ensure!(
         earlier.is_none() || !has_writes_after(cluster, restore.at).await?,
         "this cluster is not empty: it was restored through position {} before, and has taken \
@@ -129,6 +130,24 @@ async fn until_built(
     }
 }
 
+/// A region that takes the log for empty would ack a resend from before the restore as a new write.
+async fn until_every_region_knows(cluster: &Arc<Cluster>) -> Result<()> {
+    for region in cluster.regions() {
+        let knows = |polled: &ClusterStatus| {
+            let mut roles = polled.roles().filter(|(peer, _)| peer.region() == region);
+            roles.any(|(_, status)| matches!(status, Status::Gateway(it) if it.restore.is_some()))
+        };
+        wait_for(cluster, OPEN_TIMEOUT, knows).await.with_context(|| {
+            format!(
+                "the data is restored, but {} has not heard of that, and would run old requests \
+                 again. Send it no writes until it has rejoined, and then run this again",
+                cluster.region_name(region)
+            )
+        })?;
+    }
+    Ok(())
+}
+
 /// The entry of an earlier run. It is an error if the log has begun with anything else.
 fn logged(polled: &ClusterStatus, history: RestoredHistory) -> Result<Option<Restore>> {
     let restore = polled.newest_gateway().and_then(|(_, gateway)| gateway.restore);
@@ -171,7 +190,7 @@ async fn begin_log(
     }
     let (gateway, status) = polled.newest_gateway().expect("one is open");
     let (now, date) = (status.date.expect("it has a date"), backup.date_of(history.through)?);
-    let (restore, date) = (Restore::new(history, backup.last_known(), now), date.unwrap_or(now));
+    let (restore, date) = (Restore::new(history, backup.reach(now)?, now), date.unwrap_or(now));
     if date > now || restore.is_ahead_of(now) {
         skip_to(cluster, date, restore.at).await?;
     }

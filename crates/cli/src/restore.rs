@@ -2,8 +2,9 @@
 
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
+use std::time::{Duration, UNIX_EPOCH};
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Result, bail, ensure};
 use indicatif::HumanBytes;
 use meridian_admin::RestoreProgress;
 use meridian_model::{Attributes, Cluster, Date, Position, Restore, RestoredHistory};
@@ -14,6 +15,9 @@ use crate::attributes::AttributeArgs;
 use crate::backup::byte_counter;
 use crate::context::{Exit, GlobalArgs, block_on};
 use crate::{output, start};
+
+/// Right clocks differ by less.
+const CLOCK_SKEW: Duration = Duration::from_secs(60);
 
 #[derive(clap::Args)]
 #[command(after_help = "If it is interrupted, run it again. See docs/operations/backups.md.")]
@@ -44,7 +48,7 @@ pub(crate) fn run(context: &GlobalArgs, args: RestoreArgs) -> Result<Exit> {
         );
     }
     let backup = Arc::new(Backup::open(&Location::parse(&args.from)?)?);
-    let at_time = args.at_time.map(|time| backup.position_at(time)).transpose()?;
+    let at_time = args.at_time.map(|time| position_at(&backup, time)).transpose()?;
     let position = args.at.map(Position).or(at_time).unwrap_or(backup.summary.position);
     let history = backup.history(position)?;
     let (Restore { at, .. }, next) = match &args.dir {
@@ -57,6 +61,19 @@ pub(crate) fn run(context: &GlobalArgs, args: RestoreArgs) -> Result<Exit> {
     let text = format!("Restored through position {position}; the log goes on from {at}.{next}");
     context.print(&json!({"restored_through": position, "position": at}), &text);
     Ok(Exit::Success)
+}
+
+/// Entries whose times are in the future were merged under a wrong date, perhaps before `time`.
+fn position_at(backup: &Backup, time: Date) -> Result<Position> {
+    let future = Date::ZERO + UNIX_EPOCH.elapsed().unwrap_or_default() + CLOCK_SKEW;
+    let position = backup.position_at(time)?;
+    match backup.date_of(position.next())? {
+        Some(next) if time < future && future < next => bail!(
+            "the entry after position {position} has the time {next}, which has not come yet, so \
+             {time} names no position for certain: use --at"
+        ),
+        _ => Ok(position),
+    }
 }
 
 fn fill(cluster: &Arc<Cluster>, backup: &Arc<Backup>, history: RestoredHistory) -> Result<Restore> {

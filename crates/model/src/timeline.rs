@@ -58,6 +58,20 @@ impl Timeline {
         Position(if is_dated { dated } else { reached + UNDATED_STEP } * TICK_POSITIONS)
     }
 
+    /// How far a log that had `position` at `date` may have leapt by `now`, if it runs ahead of the date.
+    /// Otherwise it is that position.
+    pub fn reach((date, position): (Date, Position), now: Date) -> Position {
+        let positions = |span: Duration| span.as_millis() as u64 * TICK_POSITIONS;
+        if date - now > SKEW {
+            // One of the dates is wrong, so they do not say how long it has had.
+            position + positions(LONGEST_STEP)
+        } else if position > Self::floor_at(date) + positions(SKEW) {
+            position + Self::floor_at(now).distance_from(Self::floor_at(date))
+        } else {
+            position
+        }
+    }
+
     /// A timeline from which to go on, so that the next one begins after `position`.
     #[must_use]
     pub fn reaching(self, position: Position) -> Self {

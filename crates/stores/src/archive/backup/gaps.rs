@@ -56,7 +56,8 @@ impl Backup {
         }
         let mut gaps = Vec::new();
         for (mut after, last, mut used) in long_folds {
-            used.note(last);
+            // A history that was restored through a floor ends there, with no position of the tick below.
+            used.0.insert(Timeline::floor_under(last.next()), last);
             for (floor, last) in used.0 {
                 gaps.extend((floor > after + Timeline::SHORTEST_GAP).then(|| after.next()..floor));
                 after = last;

@@ -23,7 +23,7 @@ mod writer;
 
 use anyhow::{Context, Result, bail, ensure};
 pub use location::Location;
-use meridian_model::{Buckets, Date, Position, RestoredHistory, codec};
+use meridian_model::{Buckets, Date, Position, RestoredHistory, Timeline, codec};
 use shard::SavedShard;
 pub use summary::{BackupSource, BackupSummary};
 pub use writer::{Continuation, ShardWriter};
@@ -85,6 +85,16 @@ impl Backup {
     /// The last position that any shard has.
     pub fn last_known(&self) -> Position {
         self.shards.iter().map(|shard| shard.end).max().unwrap_or_default()
+    }
+
+    /// How far its log may have gone by `now`, if its positions run ahead of the date.
+    pub fn reach(&self, now: Date) -> Result<Position> {
+        let mut reach = self.last_known();
+        self.visit_marks(reach, |marks| {
+            reach = marks.iter().fold(reach, |most, mark| most.max(Timeline::reach(*mark, now)));
+            Ok(())
+        })?;
+        Ok(reach)
     }
 
     /// Reads every file against its checksum, and refuses whatever a restore would. `progress` is

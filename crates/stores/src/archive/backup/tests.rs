@@ -5,6 +5,7 @@ use std::fs;
 use std::ops::RangeInclusive;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
+use std::time::Duration;
 
 use meridian_model::query::{Query, QueryAnswer};
 use meridian_model::{Attributes, ClusterId, FoldNumber, Restore, StoreKind, ValueRef, Write};
@@ -314,4 +315,41 @@ fn a_first_backup_goes_on_from_the_middle_of_a_trimmed_base() {
     pull(&donor, &to, 2).unwrap();
     let kept = ShardWriter::open(&to, &spec(0, 1)).unwrap().saved().position;
     assert!(kept > Position::ZERO, "the base starts over");
+}
+
+/// A backup whose folds have these marks, and no writes.
+fn backup_of_marks(folder: &Path, marks: &[DateMark]) -> Backup {
+    let store = write_backup(folder, 1, 1).remove(0);
+    for &(date, through) in marks {
+        let (applied, date) = (store.applied(), Some(date));
+        let batch = FeedBatch { after: applied.position, through, date, ..FeedBatch::default() };
+        store.apply(applied.fold.next(), &[batch]).unwrap();
+    }
+    store.save().unwrap();
+    rewrite_summary(folder, |it| BackupSummary { position: store.saved().position, ..it });
+    open(folder).unwrap()
+}
+
+const TODAY: Date = Date::from_micros(1_800_000_000_000_000);
+const HOUR: Duration = Duration::from_secs(3_600);
+
+fn floor_at(date: Date) -> Position {
+    Timeline::default().next(date, date, 0).0.floor()
+}
+
+#[test]
+fn a_history_that_was_restored_through_a_floor_keeps_the_whole_gap_below_it() {
+    let (folder, floor) = (tempfile::tempdir().unwrap(), floor_at(TODAY));
+    let backup = backup_of_marks(folder.path(), &[(TODAY, floor)]);
+    assert_eq!([floor.previous(), floor].map(|it| backup.history(it).is_ok()), [false, true]);
+}
+
+#[test]
+fn a_log_whose_positions_lead_the_date_is_taken_to_have_kept_its_lead() {
+    let (folder, lead) = (tempfile::tempdir().unwrap(), 24 * HOUR);
+    let backup = backup_of_marks(folder.path(), &[(TODAY, floor_at(TODAY + lead) + 1)]);
+    let lost = floor_at(TODAY + 3 * HOUR + lead);
+    for now in [TODAY + 4 * HOUR, Date::ZERO] {
+        assert!(backup.reach(now).unwrap() > lost);
+    }
 }
