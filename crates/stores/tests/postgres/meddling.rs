@@ -365,6 +365,20 @@ fn sql_does_not_mix_this_log_with_a_shard_that_stopped_on_a_lost_branch() {
 }
 
 #[test]
+fn nor_does_it_once_this_shard_has_been_seeded_past_that_one() {
+    let spec = common::spec(StoreKind::Kv, Tuning::default());
+    let donor = meridian_stores::open(&spec, Medium::Memory(&MemoryDisk::default())).unwrap();
+    apply_three_folds_of_two_entries(&*donor);
+    donor.save().unwrap();
+    for (stopped_at, shown) in [(3, ""), (6, "6")] {
+        let (disk, store) = beside_a_stopped_shard(stopped_at);
+        common::restore(&*store, &mut *donor.checkpoint().unwrap().unwrap());
+        apply_three_folds_of_two_entries(&*store);
+        assert_eq!(disk.sql("TABLE progress"), shown, "no fold ends at 3");
+    }
+}
+
+#[test]
 fn a_shard_that_stopped_in_a_gap_is_disputed_and_one_at_either_edge_is_not() {
     const TIMELINE: u64 = 260_000_000_000_000;
     for (stopped_at, is_shown) in [(6, true), (7, false), (TIMELINE - 1, false), (TIMELINE, true)] {
@@ -396,7 +410,9 @@ fn a_replay_disputes_no_other_shard_and_shows_no_position_until_it_ends() {
     while !replay.take(&*store, &export.next_chunk().unwrap()).unwrap() {
         midway.push(disk.sql("SELECT position FROM shards WHERE shard = 0"));
     }
-    assert_eq!(disk.sql("TABLE progress"), "4");
+    assert_eq!(disk.sql("TABLE progress"), "", "4 may be on a lost branch");
+    disk.sql(&format!("{UNSEEN}; UPDATE shards SET position = 12 WHERE shard = 1"));
+    assert_eq!(disk.sql("TABLE progress"), "12");
     assert_eq!(midway, ["0", "0"]);
 }
 

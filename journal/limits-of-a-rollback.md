@@ -1,0 +1,19 @@
+# Three limits that no rule removes
+
+**The problem.** [The fault model](../docs/operations/fault-model.md#what-it-cannot-survive) listed many losses that were only bugs. These three rows stay, and this is why.
+
+## A whole cluster is put back while most dates are wrong
+
+Every disk is as it was at the snapshot, so only the date says how far the lost branch may have gone. Take a cluster that is put back twice, with the same wrong date each time.
+Both runs start from the same inputs, so whatever positions the second may choose, the first may have used. A bare position then names an entry of each. A bookmark has its branch's hash, and is refused.
+
+A random leap would make that rare, and not impossible. It was not built: positions must stay under 2^53, and the cluster cannot tell such a start from any other, so every blackout would pay for one.
+
+## A cluster is put back, and none of a PostgreSQL copy's nodes runs
+
+Nothing writes to the database, so it is just as it would be had those nodes only stopped. It can hide the lost branch only by refusing whenever its nodes are down, [which was rejected](bugs/pg-view-ahead-of-log.md).
+What it shows is a whole snapshot that was once committed.
+
+## A caller changes the stamp of a resend
+
+Once an id has been forgotten, a resend with a newer stamp has the same bytes as a first send under that id. Only a table that never forgot could tell them apart.
