@@ -103,7 +103,7 @@ def test_a_copy_is_added_after_another_change(tables, stack, tmp_path):
     assert follows(tables, position, is_ignored), "the new node is ignored"
 
 
-@open_bug("sql-node-replace-never-ends", "the database refuses the heir")
+@open_bug("sql-node-replace-never-ends", "is kept in PostgreSQL, and cannot move")
 def test_a_node_that_keeps_a_copy_is_replaced(tables, stack, tmp_path):
     cluster = Small(tmp_path, stack, tables.url).found().grow()
     tables.at(write(cluster))
@@ -111,7 +111,10 @@ def test_a_node_that_keeps_a_copy_is_replaced(tables, stack, tmp_path):
     words = ["sql-0", stack.enter_context(free_machine()), "--name", "heir"]
     command = [BINARY, "node", "replace", *words, "--cluster", cluster.file]
     replacing = stack.enter_context(Process(command, tmp_path / "replace.log"))
-    replacing.until_logged("--join")
+    eventually("it ends or begins", lambda: replacing.child.poll() or replacing.logged("--join"))
+    if replacing.child.poll():
+        assert "heir" not in str(cluster.run("status")["nodes"])
+        raise AssertionError(replacing.log.read_text())
     words = ["--join", cluster.nodes["main"]["api"], "--node", "heir", "--dir", tmp_path / "heir"]
     heir = stack.enter_context(Process([BINARY, "start", *words], tmp_path / "heir.log"))
     eventually("it ends or sticks", lambda: replacing.child.poll() == 0 or heir.logged(REFUSED))
@@ -119,7 +122,6 @@ def test_a_node_that_keeps_a_copy_is_replaced(tables, stack, tmp_path):
     tables.at(write(cluster))
 
 
-@open_bug("sql-node-replace-never-ends", "the database refuses the heir")
 def test_a_repair_leaves_a_divided_copy_healthy(tables, stack, tmp_path):
     """A repair may as well move the shard as wait for its node."""
 

@@ -189,6 +189,11 @@ impl Cluster {
             "only one of {name} and {} keeps its key-value copies in PostgreSQL",
             self.nodes()[from].name
         );
+        // A shard's row names its node, and nothing hands that over.
+        allow!(
+            self.postgres(role).is_none_or(|url| target.postgres.as_deref() != Some(url)),
+            "{what} is kept in PostgreSQL, and cannot move to {name}, which has the same schema"
+        );
         if role.lane().is_some() {
             let others = self.lanes().map(|lane| role.in_lane(lane)).filter(|it| *it != role);
             let zone = |node: usize| self.nodes()[node].zone.as_ref();
