@@ -382,9 +382,10 @@ def test_it_checks_the_servers_certificate_and_whose_tables_they_are(tables, sta
     demo = stack.enter_context(Process(command, tmp_path / "demo.log"))
     assert demo.child.wait(60) == 1 and demo.logged("another cluster")
     twin = first.add("twin", roles=["kv/0"], postgres=url)
-    careless = first.add("careless", roles=["kv/0"], postgres=url.replace("@", ":hunter2@"))
     first.describe(first.nodes)
     stack.enter_context(twin).until_logged("kept by sql-0 of this cluster")
+    careless = first.add("careless", roles=["kv/0"], postgres=url.replace("@", ":hunter2@"))
+    first.describe(first.nodes)
     assert stack.enter_context(careless).child.wait(60) == 1
     assert careless.logged("PGPASSWORD") and not careless.logged("hunter2")
 

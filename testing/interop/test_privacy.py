@@ -12,6 +12,7 @@ from pathlib import Path
 from typing import Any
 
 import httpx
+import pytest
 from meridian import Client
 
 from harness import BINARY, PATIENCE, ROOT, Cluster, Process, eventually
@@ -71,3 +72,25 @@ def test_a_backups_folder_is_as_private_as_a_nodes(tmp_path):
         command = [BINARY, "backup", "--cluster", node.file, "--to", tmp_path / "backup"]
         subprocess.run(command, check=True, umask=0o022)
     assert stat.S_IMODE((tmp_path / "backup").stat().st_mode) == 0o700
+
+
+@pytest.mark.parametrize(
+    "url",
+    [
+        "postgres://meridian:sesame@127.0.0.1/freight",
+        "postgres://meridian@127.0.0.1/freight?sslmode=disable&password=sesame",
+        "host=127.0.0.1 password = sesame",
+    ],
+)
+def test_no_node_starts_from_a_file_with_another_nodes_password(tmp_path, url):
+    """It would serve that file at `/admin/configuration`."""
+    with free_machine() as machine, free_machine() as api, free_machine() as peer:
+        file = Secured(tmp_path, machine).file
+        other = f'name = "sql"\nregion = "east"\napi = "{api}"\npeer = "{peer}"\nroles = ["kv/0"]'
+        file.write_text(f'{file.read_text()}\n[[nodes]]\n{other}\npostgres = "{url}"\n')
+        words = ["--cluster", file, "--node", "east-1", "--dir", tmp_path / "east-1"]
+        with Process([BINARY, "start", *words], tmp_path / "east-1.log") as node:
+            has_begun = (tmp_path / "east-1").exists
+            eventually("it ends or begins", lambda: node.child.poll() or has_begun())
+            assert node.logged("PGPASSWORD")
+            assert not node.logged("sesame")

@@ -210,6 +210,16 @@ pub struct NodeConfig {
     pub via: BTreeMap<String, String>,
 }
 
+impl NodeConfig {
+    /// Whether `postgres` has one, after the user's name or as a parameter.
+    pub(super) fn has_password(&self) -> bool {
+        let url = self.postgres.as_deref().unwrap_or_default();
+        let login = url.split_once("://").and_then(|(_, rest)| rest.split_once('@'));
+        login.is_some_and(|(login, _)| login.contains(':'))
+            || url.rsplit('=').skip(1).any(|name| name.trim_end().ends_with("password"))
+    }
+}
+
 /// A role as a node lists it: `hub`, `stripe/2`, `kv/5` or `gateway`.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 #[serde(try_from = "String", into = "String")]

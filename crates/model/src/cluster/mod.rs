@@ -53,6 +53,12 @@ impl Cluster {
 
     pub fn new(file: ClusterFile) -> Result<Self, ClusterError> {
         check_shape(&file)?;
+        for node @ NodeConfig { name, .. } in &file.nodes {
+            require!(
+                !node.has_password(),
+                "the cluster file is no secret: give {name} its database's password in PGPASSWORD"
+            );
+        }
         let config = Configuration {
             retention: None,
             next_edition: None,
