@@ -18,4 +18,9 @@ A node [takes a configuration](../confirmed-configuration.md#lost-configurations
 
 ## Cost
 
-A node that reaches no hub's node, in any region, hears of no change. A node that has a hub, and is not put back with the rest, can still pass its configuration on until the log has gone on. It has the later log too.
+A node that reaches no hub's node, in any region, hears of no change.
+
+## What is left
+
+A node that has a hub, and is not put back with the rest, can still pass its configuration on until the log has gone on. `a_hub_that_a_lost_change_placed_does_not_spread_that_before_the_log_goes_on` is expected to fail.
+A node that was put back alone hears just the same, and must believe it. Believing only the hubs of its own configuration would strand it once those have moved. That was reasoned, and not built.

@@ -118,3 +118,14 @@ fn a_recall_and_a_change_that_cross_both_hold_whichever_comes_first() {
         assert_eq!(node.cluster.configuration(), both.configuration(), "{nth}");
     }
 }
+
+/// A known issue: `journal/bugs/later-configuration-spreads.md`.
+#[test]
+#[should_panic(expected = "it took the lost configuration")]
+fn a_hub_that_a_lost_change_placed_does_not_spread_that_before_the_log_goes_on() {
+    let queue = Change::Queue { role: HUB, to: SPARE, is_repair: false };
+    let lost = changed(&changed(&founded(), &[SHORTEN, queue]), &[HUB; 4].map(Change::Advance));
+    let mut put_back = TestNode::new(1, &founded());
+    put_back.hear(SPARE, NodeMessage::of(&lost));
+    assert_eq!(put_back.cluster.retention(), None, "it took the lost configuration");
+}

@@ -10,7 +10,8 @@ use std::time::Duration;
 use meridian_admin::{ClusterStatus, fetch_configuration, http, wait_for};
 use meridian_lab::local::{FaultKind, FaultSpec, LocalCluster, LocalOptions, Port};
 use meridian_model::cluster::{ClusterFile, NodeConfig};
-use meridian_model::{Cluster, ClusterId, Edition, Region};
+use meridian_model::{Cluster, ClusterId, Edition};
+use meridian_protocol::status::Status;
 use serde_json::{Value, json};
 use tempfile::TempDir;
 
@@ -162,8 +163,17 @@ async fn commands_do_not_take_the_word_of_a_cut_off_region() {
 async fn a_node_that_reaches_no_other_holds_up_no_change() {
     let (demo, (machine, _ports)) = (DemoProcess::with("--idle"), free_machine());
     complete(demo.root.path(), &format!("node add east={machine} --spare")).await;
-    demo.fault("cut east-4");
-    assert_eq!(demo.command("retention set 30d")["retention_s"], 30 * 86_400);
+    // Which node a command hears from last is up to chance.
+    for days in 30..38 {
+        demo.fault("cut east-4");
+        assert_eq!(demo.command(&format!("retention set {days}d"))["retention_s"], days * 86_400);
+        demo.heal().await;
+        let has_heard = async || {
+            let retention = fetch_configuration((&machine).into()).await.ok()?.retention();
+            retention.filter(|it| it.as_secs() == days * 86_400)
+        };
+        eventually("the spare has heard of it", has_heard).await;
+    }
 }
 
 /// One region, whose links can be cut.
@@ -190,7 +200,11 @@ async fn an_archive_that_has_not_heard_that_the_retention_is_lifted_deletes_noth
     for step in 0..3 {
         gateway.ok("write", json!({"entity": "crate/1", "set": {"step": step}})).await;
     }
-    let time = |status: &ClusterStatus| Some(status.hubs(Region(0)).next()?.logged?.time);
+    let time = |status: &ClusterStatus| {
+        status
+            .roles()
+            .find_map(|(_, role)| if let Status::Gateway(it) = role { it.date } else { None })
+    };
     // Each start saves, and each save is followed by any trim that is due.
     for _ in 0..3 {
         local.undo(&local.inject(&fault(FaultKind::Kill, "n2")).await.unwrap()).await.unwrap();
