@@ -52,6 +52,9 @@ pub(crate) struct Supervisor {
     digests: Arc<Throttle>,
     log_pool: Arc<LogPool>,
     running: BTreeMap<Peer, JoinHandle<()>>,
+    /// Replicas that are not started, since the node began without its configuration and with another
+    /// lane's folder.
+    held_back: BTreeSet<Peer>,
     clients: ClientPort,
 }
 
@@ -66,6 +69,8 @@ impl Supervisor {
         let (metrics, resources) = (Metrics::default(), resources(&cluster, index, cores, &folder));
         let clock = NodeClock::start(&cluster, cluster.region_of(index));
         let folders = folder.role_folders(&cluster, index);
+        let is_misplaced = |role: &Peer| folder.has_another_lane_of(&cluster, *role);
+        let held_back = cluster.hosted_by(index).filter(is_misplaced).collect();
         let transport = Transport::new(cluster, index, keyring, resources.queues(), &metrics);
         let mut supervisor = Self {
             admin: Admin::new(index, version, transport, metrics, Arc::clone(&folder.space)),
@@ -80,6 +85,7 @@ impl Supervisor {
             digests: Throttle::new(cores.div_ceil(2)),
             log_pool: Arc::new(resources.log_pool()),
             running: BTreeMap::new(),
+            held_back,
             clients: ClientPort::new(clients, console, cores)?,
         };
         supervisor.start_roles(&resources, folders)?;
@@ -186,8 +192,9 @@ impl Supervisor {
                 "in the worst case these roles need {worst} MiB, and this node has {has}"
             );
         }
+        self.held_back.retain(|role| layout.inboxes.contains_key(role));
         for (&me, inbox) in &layout.inboxes {
-            if self.running.contains_key(&me) {
+            if self.running.contains_key(&me) || self.held_back.contains(&me) {
                 continue;
             }
             let host = RoleHost {

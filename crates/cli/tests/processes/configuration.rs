@@ -236,3 +236,21 @@ async fn a_gateway_that_has_missed_an_index_does_not_search_the_old_one() {
     local.undo(&cut).await.unwrap();
     assert_eq!(stale.ok("search", again).await["entities"], json!(["crate/1"]));
 }
+
+#[tokio::test]
+async fn a_node_whose_configuration_is_damaged_learns_its_lanes_again() {
+    let mut site = Site::found(&[EVERYTHING, EVERYTHING, EVERYTHING, ""]).await;
+    site.command("retention set 30d").await;
+    let saved = site.folder(2).join("configuration");
+    let mut bytes = eventually("it is saved", async || fs::read(&saved).ok()).await;
+    site.running.remove(&2);
+    bytes[200] ^= 1;
+    fs::write(saved, bytes).unwrap();
+    // As after two repairs, the cluster file gives it other lanes than it has.
+    let mut file = site.cluster.file().clone();
+    file.nodes[3].roles = std::mem::take(&mut file.nodes[0].roles);
+    let toml = Cluster::new(file).unwrap().to_toml();
+    fs::write(site.root.path().join("cluster.toml"), toml).unwrap();
+    site.start([2]);
+    site.until_ready([2]).await;
+}

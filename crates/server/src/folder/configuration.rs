@@ -27,6 +27,19 @@ pub fn saved_configuration(dir: &Path) -> Result<Option<Cluster>> {
     }
 }
 
+/// The node then starts from the cluster file, by which its replicas may be in other lanes.
+pub(super) fn is_damaged(dir: &Path) -> Result<bool> {
+    Ok(stamps::read::<Bytes>(dir, CONFIGURATION_FILE)? == Stamp::Damaged)
+}
+
+pub(super) fn is_of_another_lane(dir: &Path, cluster: &Cluster, role: Peer) -> bool {
+    let mut others = cluster.lanes().map(|lane| role.in_lane(lane)).filter(|it| *it != role);
+    others.any(|other| {
+        let found = RoleOwner::of(cluster, other).check(dir);
+        matches!(found, Ok(Stamp::Intact(()) | Stamp::Older(())))
+    })
+}
+
 impl NodeFolder {
     pub(crate) fn save_configuration(&self, cluster: &Cluster, node: usize) -> io::Result<()> {
         let path = self.path.join(CONFIGURATION_FILE);
@@ -87,12 +100,7 @@ impl NodeFolder {
     /// No replica is moved to a node that has another lane's folder. So such a folder was made by a
     /// start from a stale configuration, or has come back with an old disk, and nothing counts on it.
     pub(crate) fn has_another_lane_of(&self, cluster: &Cluster, role: Peer) -> bool {
-        let mut others = cluster.lanes().map(|lane| role.in_lane(lane)).filter(|it| *it != role);
-        let owns_it = |other| {
-            let found = RoleOwner::of(cluster, other).check(&self.of(role));
-            matches!(found, Ok(Stamp::Intact(()) | Stamp::Older(())))
-        };
-        others.any(owns_it)
+        is_of_another_lane(&self.of(role), cluster, role)
     }
 }
 
