@@ -3,7 +3,9 @@
 use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet};
 
-use meridian_model::cluster::{Change, ChangeError, Membership, NodeConfig, RoleName, SetPlan};
+use meridian_model::cluster::{
+    Change, ChangeError, Membership, Move, NodeConfig, RoleName, SetPlan,
+};
 use meridian_model::{Attributes, Cluster, Peer, Region, StoreKind, Stripe};
 
 use crate::DiskUse;
@@ -66,6 +68,24 @@ impl Placement {
             outcome = outcome.and(if has_data(role) { queued } else { Ok(()) });
         }
         outcome
+    }
+
+    /// Gives each replica that is left on a dead node the place to which another of its group was to
+    /// move. That move could not begin before this repair had ended.
+    pub(crate) fn displace_moves_for(&mut self, dead: usize) {
+        for role in self.staying_on(dead).into_iter().filter(|role| role.lane().is_some()) {
+            let moves =
+                self.cluster.lanes().filter_map(|it| self.cluster.move_of(role.in_lane(it)));
+            let displace = |planned: &Move| {
+                let mut plan = self.clone();
+                plan.apply(Change::Abandon(planned.role)).ok()?;
+                plan.queue(role, &[planned.to]).ok().map(|()| plan)
+            };
+            let displaced = moves.filter(|it| !it.has_begun() && !it.is_repair).find_map(displace);
+            if let Some(plan) = displaced {
+                *self = plan;
+            }
+        }
     }
 
     /// Queues a move to `heir` for each of a node's roles.

@@ -4,7 +4,7 @@
 //! new one has saved past all that the logs had reached when the last node learned of the switch.**
 
 use meridian_model::cluster::{SetStage, ShardSet, Version};
-use meridian_model::{FoldNumber, Peer, Region, StoreKind};
+use meridian_model::{FoldNumber, Instant, Peer, Region, StoreKind};
 use meridian_protocol::planted::Bug;
 
 use crate::moves::{CAUGHT_UP_FOLDS, Situation};
@@ -18,11 +18,13 @@ const STREAM_LINGER_DIVISOR: u32 = 10;
 pub(crate) struct SetWatch {
     version: Version,
     barrier: Option<FoldNumber>,
+    /// When every copy of the set had last reported.
+    all_reported: Instant,
 }
 
 impl SetWatch {
-    pub(crate) fn new(version: Version) -> Self {
-        Self { version, barrier: None }
+    pub(crate) fn new(at: Situation<'_>) -> Self {
+        Self { version: at.cluster.version(), barrier: None, all_reported: at.now }
     }
 
     pub(crate) fn is_over(
@@ -41,9 +43,17 @@ impl SetWatch {
             return is_built(&own, &serving) || Bug::SwitchUnbuilt.is_planted();
         }
         let divisor = if set.kind == StoreKind::Stream { STREAM_LINGER_DIVISOR } else { 1 };
-        let is_read = |it: &&RoleReport| it.unread_for.is_some_and(|it| it < at.linger / divisor);
+        if own.iter().all(Option::is_some) {
+            self.all_reported = at.now;
+        }
+        // A silent copy may have been read until it fell silent, and its readers may be waiting for it.
+        let has_readers = matches!(set.kind, StoreKind::Index | StoreKind::Stream);
+        let silent_for = has_readers.then(|| at.now - self.all_reported);
+        let is_read = |copy: &Option<&RoleReport>| {
+            copy.map_or(silent_for, |it| it.unread_for).is_some_and(|it| it < at.linger / divisor)
+        };
         Bug::SwitchUnbuilt.is_planted()
-            || self.have_taken_over(at, &serving, orders) && !own.iter().flatten().any(is_read)
+            || self.have_taken_over(at, &serving, orders) && !own.iter().any(is_read)
     }
 
     fn have_taken_over(

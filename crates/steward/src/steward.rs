@@ -6,7 +6,7 @@ use std::fmt;
 use std::time::Duration;
 
 use meridian_model::cluster::{Change, Membership, Move, RoleName, SetStage, Version};
-use meridian_model::{Instant, Region};
+use meridian_model::{FoldNumber, Instant, Region, StoreKind};
 use serde::{Deserialize, Serialize};
 
 use crate::moves::{Decision, Situation, StageWatch};
@@ -108,7 +108,7 @@ impl Steward {
         let (mut known, mut changes) = (std::mem::take(&mut self.sets), Vec::new());
         for set in at.cluster.changing_sets().filter(|set| !set.passed.contains(&region)) {
             let key @ (first, _) = (RoleName::Store(set.kind, set.first), set.stage);
-            let mut watch = known.remove(&key).unwrap_or(SetWatch::new(at.cluster.version()));
+            let mut watch = known.remove(&key).unwrap_or(SetWatch::new(at));
             if watch.is_over(at, (set, region), orders) {
                 changes.push(Change::Pass(first, region));
             }
@@ -147,7 +147,12 @@ pub(crate) fn empty_nodes(at: Situation<'_>, region: Region, plan: &mut Placemen
     }
     for node in cluster.nodes_in(region) {
         if is_leaving(node) || (!are_many && at.is_dead(node)) {
-            impasses.extend(plan.evacuate(node).err().map(|why| Impasse::NoRoom(why.to_string())));
+            let mut outcome = plan.evacuate(node);
+            if outcome.is_err() && at.is_dead(node) {
+                plan.displace_moves_for(node);
+                outcome = plan.evacuate(node);
+            }
+            impasses.extend(outcome.err().map(|why| Impasse::NoRoom(why.to_string())));
         }
         let is_bare = census
             .report(node)
@@ -186,10 +191,29 @@ fn order_discards(at: Situation<'_>, region: Region, orders: &mut Vec<(usize, No
             };
             let mut holders = heirs.into_iter().flat_map(|heir| cluster.holders(region, heir));
             if !moves().any(|it| it.has_begun() && [it.from, it.to].contains(&node))
-                && holders.all(|peer| census.is_refilled(cluster, peer) || is_excused(peer))
+                && (is_abandoned_and_needless(at, region, role)
+                    || holders.all(|peer| census.is_refilled(cluster, peer) || is_excused(peer)))
             {
                 orders.push((node, NodeMessage::Discard(cluster.version(), role)));
             }
         }
     }
+}
+
+/// A set that never served goes at once, since it may be what has filled the disks. But an archive
+/// cannot be rebuilt, so one is kept unless each serving shard has a copy that lacks at most room.
+fn is_abandoned_and_needless(at: Situation<'_>, region: Region, role: RoleName) -> bool {
+    let Situation { cluster, census, .. } = at;
+    let Some(set) = cluster.set_of(role) else { return false };
+    let is_whole = |copy| {
+        let disk = cluster.host(copy).and_then(|node| census.report(node)?.disk.as_ref());
+        let is_full = disk.is_some_and(|it| it.spare_bytes == 0);
+        census
+            .role(cluster, copy)
+            .is_some_and(|it| it.is_refilled || (is_full && it.kept > FoldNumber::ZERO))
+    };
+    let serving = cluster.serving(set.kind);
+    cluster.is_abandoned(role)
+        && (set.kind != StoreKind::Archive
+            || serving.roles().all(|shard| cluster.holders(region, shard).any(is_whole)))
 }

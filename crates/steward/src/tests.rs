@@ -1,5 +1,7 @@
 //! Who counts as dead, and where roles go. The simulator tests the moves themselves.
 
+mod waits;
+
 use std::time::Duration;
 
 use meridian_model::cluster::{Change, ClusterFile, NodeConfig, RoleName, Stage};

@@ -1,0 +1,200 @@
+//! What a steward must wait for, and what it must not.
+
+use std::collections::BTreeSet;
+
+use meridian_model::{FoldNumber, Index, Lane, Stripe};
+
+use super::*;
+use crate::report::GroupReport;
+use crate::{LINGER, NodeMessage};
+
+const EAST: Region = Region(0);
+const STRIPE: RoleName = RoleName::Stripe(Stripe(0));
+const MOVING: Peer = Peer::Stripe { region: EAST, stripe: Stripe(0), lane: Lane(0) };
+
+/// The east's steward, each of whose changes commits at once.
+struct Stewarded {
+    cluster: Cluster,
+    census: Census,
+    steward: Steward,
+    seconds: u64,
+    discarded: BTreeSet<RoleName>,
+}
+
+impl Stewarded {
+    fn new(cluster: Cluster) -> Self {
+        let (census, steward, seconds, discarded) = Default::default();
+        Self { cluster, census, steward, seconds, discarded }
+    }
+
+    /// Also gives the first of the new shards.
+    fn building(cluster: &Cluster, kind: StoreKind) -> (Self, RoleName) {
+        let mut plan = Placement::new(cluster, [], []);
+        plan.build(kind, 8, Default::default()).unwrap();
+        let first = RoleName::Store(kind, plan.cluster.eventual_set(kind).first);
+        (Self::new(plan.cluster), first)
+    }
+
+    /// Every node that is not `silent` says that its roles are sound, until `edit` has had its way.
+    fn pass(&mut self, time: Duration, silent: &[usize], edit: impl Fn(&mut NodeReport)) {
+        let nodes = Vec::from_iter(self.cluster.nodes_in(EAST));
+        for _ in 0..time.as_secs() {
+            self.seconds += 1;
+            let now = Instant::ZERO + Duration::from_secs(self.seconds);
+            self.census.poll(now, &nodes);
+            for &node in nodes.iter().filter(|node| !silent.contains(node)) {
+                let mut report = self.report(node);
+                edit(&mut report);
+                self.census.hear(node, now, report);
+            }
+            let (at, mut orders) = (situation(now, &self.cluster, &self.census), Vec::new());
+            for change in self.steward.next(at, EAST, &mut orders) {
+                self.cluster.apply(&change).unwrap();
+            }
+            self.discarded.extend(orders.iter().filter_map(|(_, order)| match order {
+                NodeMessage::Discard(_, role) => Some(*role),
+                _ => None,
+            }));
+        }
+    }
+
+    fn report(&self, node: usize) -> NodeReport {
+        let (fold, last) = (FoldNumber(self.seconds), Index(self.seconds));
+        let own = self.cluster.hosted_by(node).filter(|it| !self.cluster.is_draining(*it));
+        let roles = own.map(|peer| {
+            let group = peer.lane().map(|_| GroupReport { leads: false, committed: last, last });
+            let groups = Vec::from_iter(group);
+            RoleReport { groups, reached: fold, kept: fold, ..running(peer, true) }
+        });
+        let (roles, silences) = (roles.collect(), self.census.silences());
+        NodeReport { roles, silences, ..NodeReport::default() }
+    }
+
+    fn host(&self, role: RoleName, nth: usize) -> usize {
+        self.cluster.host(self.cluster.holders(EAST, role).nth(nth).unwrap()).unwrap()
+    }
+
+    fn first_serving(&self, kind: StoreKind) -> RoleName {
+        RoleName::Store(kind, self.cluster.serving(kind).first)
+    }
+
+    fn moving_a_replica(spares: usize) -> Self {
+        let (mut cluster, role) = (with_spares(spares), MOVING);
+        cluster.apply(&Change::Queue { role, to: SPARE, is_repair: false }).unwrap();
+        Self::new(cluster)
+    }
+}
+
+#[test]
+fn a_planned_move_gives_way_to_the_repair_that_it_waits_for() {
+    let mut east = Stewarded::moving_a_replica(1);
+    east.pass(3 * REPAIR_AFTER, &[2], |_| ());
+    assert_eq!([0, 1, 2].map(|lane| east.host(STRIPE, lane)), [0, 1, SPARE]);
+    assert_eq!(east.cluster.moves(), []);
+}
+
+#[test]
+fn a_planned_move_is_kept_if_the_repair_has_another_place() {
+    let mut east = Stewarded::moving_a_replica(2);
+    east.pass(3 * REPAIR_AFTER, &[2], |_| ());
+    assert_eq!([0, 1, 2].map(|lane| east.host(STRIPE, lane)), [SPARE, 1, SPARE + 1]);
+}
+
+// Known issue: drained-replica-is-not-given-back.
+#[test]
+#[should_panic(expected = "the group lacks its sound replica")]
+fn a_drained_replica_is_given_back_while_its_group_commits_nothing() {
+    let (mut east, role) = (Stewarded::moving_a_replica(1), MOVING);
+    let drains = (0..60).any(|_| {
+        east.pass(Duration::from_secs(1), &[], |_| ());
+        east.cluster.is_draining(role)
+    });
+    assert!(drains);
+    let stuck_at = Index(east.seconds);
+    east.pass(REPAIR_AFTER, &[], |report| {
+        let survivors = report.roles.iter_mut().filter(|it| RoleName::from(it.peer) == STRIPE);
+        survivors.for_each(|it| it.groups[0].committed = stuck_at);
+    });
+    assert!(!east.cluster.is_draining(role), "the group lacks its sound replica");
+}
+
+#[derive(Clone, Copy, PartialEq)]
+enum ServingCopy {
+    Silent,
+    Emptied,
+    OnAFullDisk,
+}
+
+fn deletes_an_abandoned_shard(kind: StoreKind, serving: ServingCopy) -> bool {
+    let (mut east, abandoned) = Stewarded::building(&with_spares(0), kind);
+    east.cluster.apply(&Change::AbandonSet(kind)).unwrap();
+    let old = east.first_serving(kind);
+    let silent = (serving == ServingCopy::Silent).then(|| east.host(old, 0));
+    east.pass(Duration::from_secs(10), silent.as_slice(), |report| {
+        let spare_bytes = if serving == ServingCopy::OnAFullDisk { 0 } else { 1 << 30 };
+        report.disk = Some(DiskUse { spare_bytes, ..DiskUse::default() });
+        report.leftovers.insert(abandoned);
+        report.roles.iter_mut().for_each(|it| it.is_refilled = RoleName::from(it.peer) != old);
+    });
+    east.discarded.contains(&abandoned)
+}
+
+#[test]
+fn abandoned_shards_are_deleted_though_a_serving_copy_is_silent_or_out_of_room() {
+    assert!(deletes_an_abandoned_shard(StoreKind::Kv, ServingCopy::Silent));
+    for kind in StoreKind::ALL {
+        assert!(deletes_an_abandoned_shard(kind, ServingCopy::OnAFullDisk), "{kind}");
+    }
+}
+
+#[test]
+fn an_abandoned_archive_is_kept_while_it_may_be_all_that_is_left() {
+    assert!(!deletes_an_abandoned_shard(StoreKind::Archive, ServingCopy::Silent));
+    assert!(!deletes_an_abandoned_shard(StoreKind::Archive, ServingCopy::Emptied));
+}
+
+#[test]
+fn a_retiring_index_that_falls_silent_counts_as_read_for_a_whole_linger() {
+    let (mut east, new) = Stewarded::building(&with_spares(1), StoreKind::Index);
+    let old = east.cluster.holders(EAST, east.first_serving(StoreKind::Index)).next().unwrap();
+    east.cluster.apply(&Change::Queue { role: old, to: SPARE, is_repair: false }).unwrap();
+    east.pass(Duration::from_secs(30), &[], |report| {
+        report.roles.iter_mut().for_each(|it| it.unread_for = Some(Duration::ZERO));
+    });
+    assert_eq!(east.first_serving(StoreKind::Index), new);
+    assert_eq!(east.cluster.nodes()[SPARE].roles, [old.into()]);
+    // No hub bears witness to the silence, so there is no repair.
+    for (time, left) in [(LINGER * 9 / 10, 1), (LINGER / 5, 0)] {
+        east.pass(time, &[SPARE], |report| report.silences.clear());
+        assert_eq!(east.cluster.retiring(StoreKind::Index).count(), left);
+    }
+}
+
+// Known issue: switch-to-an-unbuilt-set.
+#[test]
+#[should_panic(expected = "the east has switched to a shard that it lacks")]
+fn no_set_takes_over_while_a_region_has_lost_a_shard_that_it_had_built() {
+    let file = ClusterFile::compact(ClusterId(1), &["east", "west", "north"], 3, 4);
+    let (mut east, new) = Stewarded::building(&Cluster::new(file).unwrap(), StoreKind::Kv);
+    east.pass(Duration::from_secs(10), &[], |_| ());
+    east.pass(Duration::from_secs(30), &[], |report| {
+        report.roles.iter_mut().for_each(|it| it.is_refilled = RoleName::from(it.peer) != new);
+    });
+    for region in [Region(1), Region(2)] {
+        east.cluster.apply(&Change::Pass(new, region)).unwrap();
+    }
+    let serving = east.first_serving(StoreKind::Kv);
+    assert_ne!(serving, new, "the east has switched to a shard that it lacks");
+}
+
+// Known issue: builds-fill-disks.
+#[test]
+#[should_panic(expected = "the build keeps the disks full")]
+fn a_build_that_has_filled_the_disks_is_given_up() {
+    let (mut east, _) = Stewarded::building(&with_spares(0), StoreKind::Kv);
+    east.pass(10 * REPAIR_AFTER, &[], |report| {
+        report.disk = Some(DiskUse { spare_bytes: 0, ..DiskUse::default() });
+        report.roles.iter_mut().for_each(|it| it.is_refilled = it.peer.lane().is_some());
+    });
+    assert!(east.cluster.building(StoreKind::Kv).is_none(), "the build keeps the disks full");
+}
