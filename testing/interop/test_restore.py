@@ -7,9 +7,9 @@ from datetime import UTC, datetime
 
 import pytest
 
-from harness import ROOT, Cluster
+from harness import BINARY, PATIENCE, ROOT, Cluster, Process
 from test_backup import KEYS, call, meridian, refusal
-from test_backup_faults import trim
+from test_backup_faults import meddled, trim
 
 
 def write(cluster, n):
@@ -162,3 +162,19 @@ def test_other_indexes_leave_the_transactional_list_alone(tmp_path):
         folder = tmp_path / option
         meridian("restore", "--from", tmp_path / "backup", "--dir", folder, f"--{option}=n")
         assert f"transactional = {listed}" in (folder / "cluster.toml").read_text()
+
+
+def test_a_restore_names_a_copy_that_does_not_take_the_backup(tmp_path):
+    def hold(request, forward):
+        if request.path.endswith("/stage"):
+            restore.until_logged("is not taking the backup")
+        return forward()
+
+    with Cluster.alone(tmp_path / "old") as old, Cluster.alone(tmp_path / "new") as new:
+        write(old, 1)
+        old.run("backup", "--to", tmp_path / "backup")
+        with meddled(new, hold, tmp_path) as file:
+            command = [BINARY, "restore", "--from", tmp_path / "backup", "--cluster", file]
+            restore = Process(command, tmp_path / "restore.log")
+            with restore:
+                assert restore.child.wait(PATIENCE) == 0

@@ -7,6 +7,7 @@
 //! Each step is chosen from the cluster's status, so a restore that was interrupted can be run again.
 
 use std::collections::BTreeMap;
+use std::pin::pin;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
@@ -248,7 +249,21 @@ async fn stage(
             let to = ArchiveCopy { cluster: cluster.id(), peer };
             let header = StageHeader { to, history, chunk: ChunkHeader::of(&chunk), upload };
             let (server, body) = (host_of(cluster, peer)?, frame(&header, &chunk.data));
-            let sent = connection.post_bytes(server, STAGE_PATH, body, REQUEST_TIMEOUT).await;
+            let sent = {
+                let mut sending =
+                    pin!(connection.post_bytes(server, STAGE_PATH, body, REQUEST_TIMEOUT));
+                match tokio::time::timeout(PATIENCE, &mut sending).await {
+                    Ok(sent) => sent,
+                    Err(_) => {
+                        let note = format!(
+                            "waiting: {peer} at {} is not taking the backup",
+                            server.address
+                        );
+                        progress(RestoreProgress::Note(note));
+                        sending.await
+                    }
+                }
+            };
             sent.map(|()| (peer, connection)).with_context(|| peer.to_string())
         };
         let mut results = join_all(copies.into_iter().map(&send)).await;

@@ -173,3 +173,38 @@ impl Checkpoint for ReplayExport {
         Ok(Piece { number, buckets, after, history, through, time, floor, end }.pack(last))
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use meridian_model::{Date, FoldNumber, ValueRef};
+    use meridian_protocol::records::FeedBatch;
+
+    use super::*;
+    use crate::archive::Archive;
+    use crate::{Medium, MemoryDisk, Store, common};
+
+    #[test]
+    #[should_panic(expected = "events that are young by their date are left out")]
+    fn a_new_stream_gets_the_events_that_only_a_racing_clock_has_aged() {
+        let spec = common::spec(StoreKind::Archive, Tuning::default());
+        let archive = Archive::open(&spec, Medium::Memory(&MemoryDisk::default())).unwrap();
+        for fold in 1..=2 {
+            let (after, through) = (Position(fold - 1), Position(fold));
+            let time = LogTime::ZERO + 2 * fold as u32 * spec.tuning.stream_retention;
+            let write = common::set("a", "n", ValueRef::Integer(1));
+            let (entries, date) =
+                (vec![common::entry(through, vec![write])], Some(Date::from_micros(fold)));
+            let batch = FeedBatch { after, through, time, date, entries, ..FeedBatch::default() };
+            archive.apply(FoldNumber(fold), &[batch]).unwrap();
+            archive.save().unwrap();
+        }
+        let (catalog, wanted) =
+            (archive.saved_catalog().unwrap(), (Buckets::ALL, Position::ZERO, StoreKind::Stream));
+        let replay = ReplayExport::new(archive.blobs, catalog, wanted, &spec.tuning);
+        assert_eq!(
+            replay.floor,
+            Position::ZERO,
+            "events that are young by their date are left out"
+        );
+    }
+}

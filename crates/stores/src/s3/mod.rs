@@ -182,7 +182,8 @@ impl fmt::Display for S3Folder {
 /// Blocks any thread, whether or not it belongs to a runtime.
 fn wait<T>(request: impl Future<Output = T>) -> T {
     let _inside = RUNTIME.enter();
-    futures_executor::block_on(request)
+    // Inside a task, Tokio would stop the request to make it yield, which it cannot do from here.
+    futures_executor::block_on(tokio::task::coop::unconstrained(request))
 }
 
 fn unreachable(error: object_store::Error) -> StoreError {

@@ -300,3 +300,15 @@ fn an_object_that_the_server_refuses_fails_only_the_work_that_needs_it() {
     *lock(&server.refused) = None;
     assert_eq!((was_sound, scrub()), (false, (true, files)));
 }
+
+#[test]
+#[expect(clippy::disallowed_methods, reason = "a hang must fail the test")]
+fn a_task_may_wait_for_any_number_of_requests_without_yielding() {
+    let (ends, ended) = std::sync::mpsc::channel();
+    std::thread::spawn(move || {
+        let requests = async { (0..1_000).for_each(|_| wait(tokio::task::coop::consume_budget())) };
+        Builder::new_current_thread().build().unwrap().block_on(requests);
+        ends.send(())
+    });
+    ended.recv_timeout(Duration::from_secs(60)).expect("it hangs");
+}

@@ -11,9 +11,6 @@ use meridian_model::{Bucket, Buckets};
 use super::{Location, SavedShard};
 use crate::MANIFEST;
 
-/// A coincidence that is less likely than this is none.
-const LEAST_CHANCE: f64 = 1e-15;
-
 pub(super) fn check(location: &Location, shards: &[SavedShard]) -> Result<()> {
     let sample = |it: &SavedShard| oldest_buckets(it).with_context(|| it.location.to_string());
     let samples: Vec<_> = shards.iter().map(sample).collect::<Result<_>>()?;
@@ -23,14 +20,8 @@ pub(super) fn check(location: &Location, shards: &[SavedShard]) -> Result<()> {
 
     let (count, first) = (shards.len() as u16, &samples[0]);
     let is_narrow = !first.is_empty() && are_in(first, Buckets::part(0, count + 1));
-    let chance = (f64::from(count) / f64::from(count + 1)).powi(first.len() as i32);
-    // Keys may have been picked for their buckets, but not while other shards were written too.
-    let began = |shard: &SavedShard| shard.objects.first().map(|it| it.first_position);
-    let until = shards[0].objects.first().map(|it| it.last_position);
-    let is_spread = shards[1..].iter().filter_map(began).any(|it| Some(it) <= until);
-    let lacks_some = is_narrow
-        && ((is_spread && chance < LEAST_CHANCE)
-            || location.shard(count).read(MANIFEST)?.is_some());
+    // Keys may have been picked for their buckets, so that alone shows nothing.
+    let lacks_some = is_narrow && location.shard(count).read(MANIFEST)?.is_some();
     ensure!(
         are_own && !lacks_some,
         "{location} was begun before the archive was resharded and finished after, so it lacks \
