@@ -1,15 +1,15 @@
 //! How values, conditions and writes are written in arguments.
 //!
-//! Every `NAME OP VALUE` is divided by [`clause`], so the same text means the same in each command.
-//! In `ENTITY.ATTRIBUTE` the attribute follows the last dot. What cannot be written here can be
-//! given to `transact` as JSON.
+//! Every `NAME OP VALUE` is divided by [`clause`], and every name is read by [`unquoted`], so the
+//! same text means the same in each command. In `ENTITY.ATTRIBUTE` the attribute follows the last
+//! dot. What cannot be written here can be given to `transact` as JSON.
 
 use meridian_api::json;
 use meridian_model::api::IdempotencyKey;
 use meridian_model::query::Filter;
 use meridian_model::{
-    Condition, Edit, Field, Name, Position, Read, RequestId, SearchRead, Selection, Test, Value,
-    WriteIntent, WriteTarget,
+    Condition, Edit, Field, Key, Name, Position, Read, RequestId, SearchRead, Selection, Test,
+    Value, WriteIntent, WriteTarget,
 };
 
 type Parsed<T> = Result<T, String>;
@@ -36,11 +36,11 @@ struct Clause<'a> {
     operand: &'a str,
 }
 
-/// `None` if the text has no operator. A name in JSON's quotes may have any character.
+/// `None` if the text has no operator.
 fn clause(text: &str) -> Parsed<Option<Clause<'_>>> {
     let mut strings = serde_json::Deserializer::from_str(text).into_iter::<String>();
-    let quoted = strings.next().and_then(Result::ok);
-    let after = text[quoted.as_ref().map_or(0, |_| strings.byte_offset())..].trim_start();
+    let quoted = strings.next().and_then(Result::ok).map_or(0, |_| strings.byte_offset());
+    let after = &text[quoted..];
     let Some(sign) = after.find(['=', '<', '>']) else { return Ok(None) };
     // So that `+=` and its like are refused, and not taken for the end of a name.
     let bare = after[..sign].trim_end_matches(['!', '+', '-', '*', '/', ':', '~', '^']);
@@ -57,16 +57,27 @@ fn clause(text: &str) -> Parsed<Option<Clause<'_>>> {
         other => return Err(no_operator(other)),
     };
     let is_pattern = operand.starts_with('~') && !operand.starts_with("~/");
-    let (bare, operand) = (bare.trim(), operand.trim());
-    if is_pattern || operand.starts_with(SIGNS) || bare.ends_with('!') {
+    let (name, operand) = (text[..quoted + bare.len()].trim(), operand.trim());
+    if is_pattern || operand.starts_with(SIGNS) || name.ends_with('!') {
         return Err(no_operator("that"));
     }
-    match (quoted, bare) {
-        (None, "") => Err("a name must come before the operator, in the same argument".into()),
-        (None, name) => Ok(Some(Clause { name: name.into(), operator, operand })),
-        (Some(name), "") => Ok(Some(Clause { name, operator, operand })),
-        (Some(_), _) => Err("quotes must enclose all that comes before the operator".into()),
+    if name.is_empty() {
+        return Err("a name must come before the operator, in the same argument".into());
     }
+    Ok(Some(Clause { name: unquoted(name)?, operator, operand }))
+}
+
+/// An attribute, an entity or a field. Wholly in JSON's quotes, it may have any character.
+fn unquoted(text: &str) -> Parsed<String> {
+    let parts = || text.split(['.', '[', ']']);
+    let has_other_quotes = parts().any(|it| it.starts_with(['\'', '\u{2018}', '\u{201c}']))
+        && parts().any(|it| it.ends_with(['\'', '\u{2019}', '\u{201d}']));
+    if !text.contains('"') && !has_other_quotes {
+        return Ok(text.into());
+    }
+    serde_json::from_str(text).map_err(|_| {
+        format!(r#"double quotes must enclose all of {text}, as in "slot/8.A+" or "pipe/6\".kg""#)
+    })
 }
 
 fn no_operator(signs: &str) -> String {
@@ -86,7 +97,8 @@ impl Clause<'_> {
         if text.is_empty() && !is_equality {
             return Err("a value must follow the operator, in the same argument".into());
         }
-        if resembles_json(text) {
+        // A second operator may be another condition, or show that the first is part of a name.
+        if resembles_json(text) || text.contains(['=', '<', '>']) {
             // Postcodes and telephone numbers are everyday strings, and `.5` is not.
             let is_code = text.bytes().all(|it| it.is_ascii_digit());
             let is_fraction = text.contains('.') && text.parse::<f64>().is_ok();
@@ -98,6 +110,20 @@ impl Clause<'_> {
             crate::output::note(format_args!("note: {text} is taken as a string; {advice}"));
         }
         Ok(Some(text.into()))
+    }
+
+    /// The name as `ENTITY.ATTRIBUTE`, unless that may run on to a later operator.
+    fn field(&self) -> Parsed<Field> {
+        let is_word = |it: &str| it.chars().all(|it| it.is_alphanumeric() || "_- ".contains(it));
+        let before_signs = self.operand.rsplit(SIGNS).skip(1);
+        let mut names = before_signs.filter_map(|it| Some(it.rsplit_once('.')?.1));
+        let is_bare = !self.operand.starts_with('"');
+        if is_bare && self.operand.contains(['=', '<', '>']) && names.any(is_word) {
+            return Err(
+                "it has two operators; put the field, or the value, in double quotes".into()
+            );
+        }
+        field(&self.name)
     }
 
     fn present(&self) -> Parsed<Value> {
@@ -162,7 +188,7 @@ pub(super) fn idempotency_key(text: &str) -> Parsed<IdempotencyKey> {
 /// `ENTITY.ATTRIBUTE@POSITION`, or `ENTITY.*@POSITION`.
 pub(super) fn read(text: &str) -> Parsed<Read> {
     let (seen, position) = seen_at(text).ok_or("expected ENTITY.ATTRIBUTE@POSITION")?;
-    let Field { entity, attribute } = field(seen.trim())?;
+    let Field { entity, attribute } = field(&unquoted(seen.trim())?)?;
     let attributes = if attribute == "*" { Selection::All } else { Selection::only([attribute]) };
     Ok(Read { entity, attributes, position })
 }
@@ -175,6 +201,10 @@ pub(super) fn search(text: &str) -> Parsed<SearchRead> {
         return Err(format!("expected {SHAPE}"));
     };
     Ok(SearchRead::new(attribute, wanted, position, Vec::new()))
+}
+
+pub(super) fn hit(text: &str) -> Parsed<Key> {
+    Ok(unquoted(text)?.as_str().into())
 }
 
 fn seen_at(text: &str) -> Option<(&str, Position)> {
@@ -194,7 +224,7 @@ pub(super) fn condition(text: &str) -> Parsed<Condition> {
         Operator::GreaterThan => Test::GreaterThan(clause.present()?),
         Operator::AtLeast => Test::AtLeast(clause.present()?),
     };
-    Ok(Condition::Test(field(&clause.name)?, test))
+    Ok(Condition::Test(clause.field()?, test))
 }
 
 /// A key, or `[ENTITY.ATTRIBUTE]` for the entity whose key that attribute holds.
@@ -207,7 +237,7 @@ fn target(text: &str) -> Parsed<WriteTarget> {
 
 fn edit(text: &str, operand: impl FnOnce(&Clause) -> Parsed<Edit>) -> Parsed<WriteIntent> {
     let clause = assignment(text, "ENTITY.ATTRIBUTE=...")?;
-    let Field { entity, attribute } = field(&clause.name)?;
+    let Field { entity, attribute } = clause.field()?;
     let (target, edits) = (target(&entity)?, vec![(attribute, operand(&clause)?)]);
     Ok(WriteIntent { target, remove: false, edits })
 }
@@ -221,11 +251,11 @@ pub(super) fn add(text: &str) -> Parsed<WriteIntent> {
 }
 
 pub(super) fn copy(text: &str) -> Parsed<WriteIntent> {
-    edit(text, |source| field(source.operand).map(Edit::Copy))
+    edit(text, |source| field(&unquoted(source.operand)?).map(Edit::Copy))
 }
 
 pub(super) fn remove(text: &str) -> Parsed<WriteIntent> {
-    Ok(WriteIntent { target: target(text)?, remove: true, edits: Vec::new() })
+    Ok(WriteIntent { target: target(&unquoted(text)?)?, remove: true, edits: Vec::new() })
 }
 
 #[cfg(test)]
@@ -272,6 +302,34 @@ mod tests {
         }
         assert!(change("n==1").is_err() && change("n>=1").is_err() && set("a.n!=1").is_err());
         assert!(term("n!=1").is_err() && term("=").is_err() && search("n>=1@7").is_err());
+    }
+
+    #[test]
+    fn quotes_around_a_name_mean_the_same_in_every_option() {
+        assert_eq!(read(r#" "k==.n" @7"#), read("k==.n@7"));
+        let copied = update("k==").copy("old", Field::new("k==", "new"));
+        assert_eq!(copy(r#""k==.old"="k==.new""#), Ok(copied.into()));
+        assert_eq!(remove(r#""k==""#), remove("k=="));
+        assert_eq!(hit(r#""k==""#), Ok("k==".into()));
+        assert_eq!(set(r#""6\".n"=1"#), Ok(update("6\"").set("n", 1).into()));
+        assert_eq!(set("'t Zand.n=1"), Ok(update("'t Zand").set("n", 1).into()));
+    }
+
+    #[test]
+    fn quotes_around_part_of_a_name_are_refused_by_every_option() {
+        for name in [r#"a."A+""#, r#""a".n"#, r#""a"."n""#, r#"["a.b"].n"#, "a.'A+'", "“a.n”"] {
+            assert!(set(&format!("{name}=1")).is_err(), "{name}");
+            assert!(condition(&format!("{name}=null")).is_err(), "{name}");
+            assert!(read(&format!("{name}@7")).is_err(), "{name}");
+            assert!(copy(&format!("a.n={name}")).is_err() && remove(name).is_err(), "{name}");
+        }
+    }
+
+    #[test]
+    fn a_second_operator_that_may_be_the_one_meant_is_refused() {
+        assert!(condition("e.n!=1 && e.m!=2").is_err());
+        assert!(condition("e.n!=1 && m!=2").is_err() && set("x.com/?id=7.n=2").is_err());
+        assert_eq!(set("a.url=x.com/?id=7"), Ok(update("a").set("url", "x.com/?id=7").into()));
     }
 
     #[test]

@@ -75,7 +75,7 @@ struct TransactionParts {
     #[arg(long, value_name = "ATTRIBUTE=VALUE@POSITION", value_parser = syntax::search)]
     search: Vec<SearchRead>,
     /// A hit of the --search before it
-    #[arg(long, value_name = "ENTITY")]
+    #[arg(long, value_name = "ENTITY", value_parser = syntax::hit)]
     hit: Vec<Key>,
     /// Decline the transaction unless this holds; also != < <= > >=, and null is absent
     #[arg(long = "if", value_name = "FIELD=VALUE", value_parser = syntax::condition)]
