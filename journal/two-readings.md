@@ -17,6 +17,7 @@ But an ordinary file must still need no options.
 | `DECIMAL(18,3)` | A float if its values allow; text. | Text, as before, but with a note. Its type would otherwise change from one day's file to the next. |
 
 Some files cannot be told from others. `id,port` followed later by `dest,id` reads as a row whose port is `id`, with a note. A cell that is wholly in quotes loses them, even if its writer never quotes, unless `--quotes text` is given. A `Total` row is an entity.
+The folder `port=NULL` is a null from one writer and text from another. It is taken for a null, with a note.
 
 ## Checks
 

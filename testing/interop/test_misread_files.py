@@ -1,5 +1,8 @@
 """Files that are easily misread import to the right values, or are refused with nothing written."""
 
+import csv
+import io
+import json
 import subprocess
 from collections.abc import Iterator
 from dataclasses import dataclass
@@ -93,6 +96,13 @@ REFUSED = {
     "joined": ("id,from,to\na,OSL,BGO\nid,to,from\nb,BGO,OSL\n", "line 3 is another header"),
     "joined-in-capitals": ("id,from,to\na,OSL,BGO\nTO,ID,kg\nBGO,b,1\n", "lines 1 and 3"),
     "joined-with-other-names": ("id,from\na,OSL\nid,to\nb,BGO\n", "lines 1 and 3"),
+    "joined-with-no-newline": ("id,from,to\na,OSL,BGOid,to,from\nb,BGO,OSL\n", "line 2 seems"),
+    "joined-with-one-name-whole": ("id,port\na,OSLport,id\nBGO,b\n", "line 2 seems"),
+    "joined-with-another-key": ("id,from,to\na,OSL,BGO\nno,to,from\nb,BGO,OSL\n", "line 3 seems"),
+    "joined-after-a-gap": ("id,from,to,s\na,O,B,x\n\nno,To,From,t\nb,B,O,x\n", "line 4 seems"),
+    "joined-under-numbers": ("id,from,to,kg\na,O,B,1\nno,to,from,lb\nb,B,O,2\n", "line 3 seems"),
+    "ditto-after-a-space": ('id,kg,at\na,1,"Acme, Ltd\nOslo"\nb,2,"\nc, 3, "\n', "lines 4 to 5"),
+    "open-quote": ('id,s\na,x\nb,"Big\nc,z\nd,z\n', "line 3: a quote is left open"),
     "title": ("Sorted by:,id\n\nid,kg\na,10\n", "--header-line"),
     "title-over-years": ("Sorted by:,id\nid,2027\na,1\n", "--header-line"),
     "title-with-no-gap": ("Sorted by;id\nid;port\na;Oslo\n", "--header-line"),
@@ -126,6 +136,52 @@ def test_a_slighter_doubt_gets_a_note(load: Importer) -> None:
     assert load('id\tnote\tn\na\t"x\nb\t6"\t2\n') and "lines 2 to 3" in load.said
     assert load("id,port\na,Oslo\ndest,id\n") and "line 3 has the key's name" in load.said
     assert load("id,kg,total\na,1.250,1.250.000\n")["a"]["kg"] == "1.250"
+
+
+def test_no_doubt_hides_a_later_one(load: Importer) -> None:
+    addresses = "".join(f'a{nth},1,"Acme, Ltd\nOslo"\n' for nth in range(12))
+    load(f'id,kg,at\n{addresses}b,2,"big\nc, 3, 6"\n')
+    assert load.said.index("lines 26 to 27") < load.said.index("lines 20 to 21, and 2 more")
+    assert load("id,lang\nc1,id\ndest,id\n") and "line 2" in load.said and "line 3" in load.said
+
+
+def test_rows_may_name_columns(load: Importer) -> None:
+    for text in [
+        "id,home,away,winner,loser\na,X,Y,away,home\n",
+        "id,red,green\na,red,green\n",
+        "id,0,1,2\na,2,0,1\n",
+    ]:
+        assert (list(load(text)), load.status) == (["a"], 0)
+
+
+@pytest.mark.parametrize("quoting", [csv.QUOTE_MINIMAL, csv.QUOTE_ALL])
+def test_a_cell_of_several_lines_needs_no_option(load: Importer, quoting: Any) -> None:
+    cells = [json.dumps(it, indent=2) for it in [{"a": 1, "b": 2}, [1, 2, 3]]]
+    cells += ["Acme,\nKai 1,\nOslo,\nNorway", '"x",1\n"y",2\n"z",3']
+    for cell in cells + ["x\nb,y\nc,"] * (quoting == csv.QUOTE_ALL):
+        csv.writer(text := io.StringIO(), quoting=quoting).writerows([["id", "s"], ["a", cell]])
+        assert load(text.getvalue()) == {"a": {"s": cell}}
+
+
+@pytest.mark.parametrize(("header", "row"), [("", ""), (",", ","), ("", ",")])
+def test_a_cell_too_many_makes_a_bad_row_even_if_the_last_is_empty(
+    load: Importer, header: str, row: str
+) -> None:
+    text = f"id,price,off{header}\n" + f"a,1,250,{row}\n" * 150 + f"b,980,10{row}\n"
+    assert (load(text), load.status) == ({"b": {"price": 980, "off": 10}}, 1)
+
+
+def test_a_decimal_mark_changes_no_other_column_in_silence(load: Importer) -> None:
+    text = "id;ip;lat;sum\na;192.168.178.101;52.520;1.200.100.100\nb;;;1.999\n"
+    found = load(text, "--decimal=comma")
+    assert found["a"] == {"ip": "192.168.178.101", "lat": 52520, "sum": 1_200_100_100}
+    assert 'column "lat"' in load.said
+
+
+def test_quotes_keep_the_spaces_inside_them_and_no_others(load: Importer) -> None:
+    for header in ["id   , s", '"id" ,"s"', "id,s"]:
+        found = load(f'{header}\n"a " ," x" \n"a"  ,"y "  ')
+        assert found == {"a ": {"s": " x"}, "a": {"s": "y "}}
 
 
 def test_a_null_marker_is_no_key(load: Importer) -> None:
@@ -232,6 +288,7 @@ def test_a_partitioned_table_keeps_its_partition_columns(load: Importer, kind: s
         "a": {"kg": 1, "port": "Mo i/Rana", "year": 2027},
         "b": {"kg": 2, "year": 2026},
     }
+    assert 'column "port" is left out' in load.said
     found = load(first, str(second), "--ignore=port", "--text=year")
     assert found["a"] == {"kg": 1, "year": "2027"}
 
@@ -259,6 +316,28 @@ def test_a_mixed_attribute_is_imported_or_ignored_whole(load: Importer, name: st
     export = mixed_export(load, name)
     assert load.again(export, f"--ignore={name}") == {"a": {"s": True}, "b": {"s": "x"}}
     assert repr([row[name] for row in load.again(export).values()]) == "[5, 1.5]"
+
+
+@pytest.mark.parametrize("columns", ["* EXCLUDE (kg)", "* EXCLUDE (kg), kg AS mass"])
+def test_a_copy_of_a_column_that_is_gone_is_refused(load: Importer, columns: str) -> None:
+    duckdb.connect().execute(f"COPY (SELECT {columns} FROM '{mixed_export(load)}') TO 'b.parquet'")
+    assert (load.again(Path("b.parquet")), load.status) == ({}, 1)
+    assert set(load.again(Path("b.parquet"), "--ignore=kg")["a"]) - {"mass"} == {"s"}
+
+
+def test_a_copy_of_integers_may_have_become_floats(load: Importer) -> None:
+    table = pq.read_table(mixed_export(load))
+    at = table.schema.get_field_index("kg:integer")
+    table = table.set_column(at, "kg:integer", table[at].cast(pa.float64()))
+    assert repr([row["kg"] for row in load.again(table).values()]) == "[5, 1.5]"
+
+
+def test_folders_add_to_an_export_only_once_it_is_partitioned(load: Importer) -> None:
+    rows = load("id,kg,port\na,1,Oslo\n")
+    export = load.export().parent.rename("day=2027-01-09") / "entities.parquet"
+    assert load.again(export) == rows
+    pq.write_to_dataset(pq.read_table(export), "t", partition_cols=["port"])
+    assert load.again(next(Path("t").glob("*/*"))) == rows
 
 
 def test_a_damaged_export_is_refused(load: Importer) -> None:

@@ -34,17 +34,24 @@ impl AttributeMap {
     /// For an export that was edited by a tool that drops metadata, as DuckDB does.
     fn from_names(columns: BTreeSet<&str>) -> Self {
         let mut map = Self::default();
-        for &name in columns.iter().filter(|_| columns.contains(KEY_COLUMN)) {
+        let has_key = columns.contains(KEY_COLUMN);
+        for &name in &columns {
             let stem = name.trim_end_matches('_');
-            if let Some((own, "integer" | "float" | "boolean" | "bytes")) = name.rsplit_once(':')
-                && columns.contains(own)
-                && !columns.contains(&*format!("{own}_"))
-                && !columns.contains(&*format!("{name}_"))
-            {
-                map.renamed.insert(name.into(), own.into());
-                map.doubts
-                    .push(format!("column {name:?} is taken for an export's copy of {own:?}"));
-            } else if stem != name
+            if let Some((own, "integer" | "float" | "boolean" | "bytes")) = name.rsplit_once(':') {
+                let has_rival = [own, name].iter().any(|it| columns.contains(&*format!("{it}_")));
+                // A copy whose own column is gone is still a copy, and so is refused.
+                if has_key && !(has_rival && columns.contains(own)) {
+                    map.renamed.insert(name.into(), own.into());
+                    map.doubts
+                        .push(format!("column {name:?} is taken for an export's copy of {own:?}"));
+                } else {
+                    map.doubts.push(format!(
+                        "column {name:?} keeps that name; if it is an export's copy of {own:?}, \
+                         leave it out with --ignore"
+                    ));
+                }
+            } else if has_key
+                && stem != name
                 && columns.iter().any(|it| it.to_lowercase() == stem.to_lowercase())
             {
                 map.doubts.push(format!(
@@ -73,6 +80,29 @@ impl AttributeMap {
 
     pub(crate) fn is_copy(&self, column: &str) -> bool {
         column.strip_prefix(self.of(column)).is_some_and(|rest| rest.starts_with(':'))
+    }
+}
+
+/// Whether `export` wrote this very file. A tool that partitions one may keep its metadata.
+pub(crate) fn is_export(metadata: &FileMetaData) -> bool {
+    // Exports with no checksum have the library's name.
+    let writers = [crate::checksum::WRITER, "parquet-rs"];
+    metadata.created_by().is_some_and(|name| writers.iter().any(|it| name.starts_with(it)))
+        && metadata_value(metadata, METADATA_KEY).is_some()
+        && metadata_value(metadata, "ARROW:schema").is_none()
+}
+
+/// A copy's value in its first type. pandas makes floats of a column of integers that has nulls.
+pub(crate) fn as_exported(copy: &str, value: Value) -> Value {
+    match value.as_ref() {
+        ValueRef::Float(number)
+            if copy.trim_end_matches('_').ends_with(":integer")
+                && number.fract() == 0.0
+                && crate::fits_float(number as i64) =>
+        {
+            (number as i64).into()
+        }
+        _ => value,
     }
 }
 

@@ -119,7 +119,13 @@ impl Survey<'_> {
                 let sought = options.ignored.iter().chain(in_folders.iter().map(|it| &it.0));
                 (FileFormat::JsonLines, json_lines::survey(path, sought.collect(), self)?)
             }
-            "parquet" => (FileFormat::Parquet, ParquetFile::survey(path, self)?),
+            "parquet" => {
+                let file = ParquetFile::survey(path, self)?;
+                if file.is_export {
+                    in_folders.clear();
+                }
+                (FileFormat::Parquet, file.names)
+            }
             _ => bail!(
                 "its name must end in .csv, .tsv, .jsonl or .parquet; unpack a compressed file, and \
                  save a spreadsheet as CSV"
@@ -130,6 +136,9 @@ impl Survey<'_> {
         let mut shared = Vec::new();
         for (name, cell) in in_folders.into_iter().filter(|it| !options.ignored.contains(&it.0)) {
             self.note(format!("column {name:?} is taken from the folders' names; see --ignore"));
+            if cell.is_none() {
+                self.note(format!("column {name:?} is left out where a folder's name says NULL"));
+            }
             let mut evidence = Evidence::default();
             if let Some(cell) = cell.filter(|cell| !options.is_null(cell)) {
                 evidence.add(&cell, options.decimal, || format!("{} has {cell:?}", path.display()));

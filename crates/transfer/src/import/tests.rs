@@ -187,7 +187,7 @@ fn a_column_has_the_same_type_in_every_file_and_options_overrule_it() {
 
 #[test]
 fn a_bad_csv_row_has_its_own_line_and_no_say_in_the_types() {
-    let text = "id,n,note\n\na,1,\"two\nlines\"\nb,x\n\n,x,\nc,x,,more\nd,x,\"open\ne,3,\"shut\"\nf,2,5\" pipe\ng,x,\"cut";
+    let text = "id,n,note\n\na,1,\"two\nlines\"\nb,x\n\n,x,\nc,x,,more\nd,x,,\ne,x,\"shut\" again\nf,2,5\" pipe\ng,x,\"cut";
     for ending in ["\n", "\r\n", "\r"] {
         assert_eq!(
             csv(text.replace('\n', ending)),
@@ -196,7 +196,9 @@ fn a_bad_csv_row_has_its_own_line_and_no_say_in_the_types() {
                 "line 5: it has 2 cells, and the header names 3 columns",
                 r#"line 7: column "id": the key is missing"#,
                 "line 8: it has 4 cells, and the header names 3 columns",
-                "line 9: a quote is left open, and takes in everything through line 10",
+                "line 9: it has 4 cells, and the header names 3 columns",
+                "line 10: a cell goes on after its closing quote; quote the whole cell and double \
+                 each quote inside it, or see --quotes",
                 r#"f n=Integer(2) note=String("5\" pipe")"#,
                 "line 12: a quote is left open, and takes in everything through line 12",
             ]
@@ -243,6 +245,10 @@ fn a_file_that_cannot_be_read_gets_a_message_that_names_the_cause() {
         (csv("id,n,n\n"), r#"two columns are named "n""#),
         (csv(",id\n0,a\n"), r#"column 1 has no name, but a.csv:2 has "0" there"#),
         (csv(utf16("id,n\n", u16::to_le_bytes)), "--encoding utf-16le"),
+        (
+            csv("id,n,note\nd,x,\"open\ne,3,\"shut\"\nf,2,\n"),
+            "line 2: a quote is left open, and takes in everything through line 3",
+        ),
         (csv(endless), "line 2: the row is over 32 MiB"),
         (json_lines("{\"id\": 1, \"n\": NaN}"), "JSON has no NaN"),
         (json_lines("{\"id\": 1}\r{\"id\": 2}"), "not with CR alone"),

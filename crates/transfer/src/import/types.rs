@@ -2,6 +2,7 @@
 //! as another type, in only one way, and with no digit lost.
 
 use std::borrow::Cow;
+use std::net::Ipv4Addr;
 
 use meridian_model::ValueRef;
 
@@ -55,6 +56,10 @@ pub(super) struct Evidence {
     doubt: Option<String>,
     /// Such a cell, whose point is taken for a decimal point.
     trusted: Option<String>,
+    /// A cell such as `52.520`, whose marks set off thousands if the user is right about this column.
+    grouped: Option<String>,
+    /// One such as `192.168.178.101`, which does not count as `grouped`.
+    address: Option<String>,
     /// Some cell is like `12,5` or `1.234,50`.
     has_decimal_comma: bool,
 }
@@ -65,7 +70,7 @@ impl Evidence {
         &mut self,
         cell: &str,
         given: Option<DecimalMark>,
-        describe: impl FnOnce() -> String,
+        describe: impl Fn() -> String,
     ) {
         let cell = cell.trim_ascii();
         let mut shape = shape_with(cell, given);
@@ -80,6 +85,11 @@ impl Evidence {
         }
         self.has_decimal_comma =
             self.has_decimal_comma || (given.is_none() && has_decimal_comma(cell));
+        if ungrouped(cell, given).len() < cell.len() {
+            let is_address = cell.parse::<Ipv4Addr>().is_ok();
+            let first = if is_address { &mut self.address } else { &mut self.grouped };
+            first.get_or_insert_with(&describe);
+        }
         if !cell.is_empty() && self.first(shape).is_none() {
             self.shapes.push((shape, describe()));
         }
@@ -105,6 +115,8 @@ impl Evidence {
                 first.get_or_insert_with(|| cell.into());
             }
         }
+        self.grouped = self.grouped.take().or(file.grouped);
+        self.address = self.address.take().or(file.address);
         self.has_decimal_comma |= file.has_decimal_comma;
         for (shape, cell) in file.shapes {
             if self.first(shape).is_none() {
@@ -127,7 +139,12 @@ impl Evidence {
             (ColumnType::Float(_), _) if self.has_decimal_comma => {
                 Some("is read with decimal commas; see --text".into())
             }
-            _ => None,
+            (ColumnType::Text, _) => None,
+            _ => self.grouped.as_ref().map(|cell| {
+                format!(
+                    "is read with marks for thousands; {cell}, and if that is wrong, see --text"
+                )
+            }),
         };
         (column_type, remark)
     }
@@ -145,7 +162,8 @@ impl Evidence {
         let all = |test: fn(&Shape) -> bool| self.shapes.iter().all(|it| test(&it.0));
         let mark = if uses(DecimalMark::Comma) { DecimalMark::Comma } else { DecimalMark::Point };
         let has_floats = uses(mark) || has(Shape::PowerOfTen);
-        let code = self.first(Shape::UnsignedPower).filter(|_| !has_floats);
+        let address = self.address.as_deref().filter(|_| self.grouped.is_none());
+        let code = self.first(Shape::UnsignedPower).or(address).filter(|_| !has_floats);
         match (self.first(Shape::Text).or(code).or(self.first(Shape::OddlySigned)), &self.doubt) {
             _ if all(|it| *it == Shape::Text) => Ok(ColumnType::Text),
             _ if has(Shape::Text) && all(|it| matches!(it, Shape::Text | Shape::UnsignedPower)) => {

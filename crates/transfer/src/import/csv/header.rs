@@ -7,7 +7,9 @@ use std::io::Read;
 
 use anyhow::{Result, anyhow, bail, ensure};
 use itertools::Itertools;
+use meridian_model::limits;
 
+use super::doubts::Doubt;
 use super::records::{Dialect, Record, Records, is_blank};
 use crate::import::ImportOptions;
 use crate::import::text::{utf8, without_mark};
@@ -24,6 +26,8 @@ pub(super) struct Header {
     pub names: Vec<String>,
     /// Something other than blank lines comes before it.
     pub has_title: bool,
+    /// The names that are text, in lower case and sorted, each with its place.
+    words: Vec<(String, usize)>,
 }
 
 /// The first records, as one delimiter divides them.
@@ -77,22 +81,75 @@ impl Header {
             );
         }
         let dialect = Dialect { is_padded: is_padded(&text, found)?, ..found.dialect };
-        Ok(Self { dialect, names: names(&record)?, record, has_title: !found.above.is_empty() })
+        let names = names(&record)?;
+        let words = names.iter().map(|name| name.to_ascii_lowercase()).zip(0..);
+        let words = words.filter(|it| !it.0.is_empty() && types::is_text(&it.0)).sorted().collect();
+        Ok(Self { dialect, names, record, has_title: !found.above.is_empty(), words })
     }
 
-    /// Files that were joined end to end repeat their header.
-    pub(super) fn is_repeated_by(&self, record: &Record) -> bool {
-        labels(record).eq(labels(&self.record))
+    /// Whether a record is below the header, and no repeat of it, as joined files have.
+    pub(super) fn has_row(&self, record: &Record) -> bool {
+        record.line > self.record.line && !labels(record).eq(labels(&self.record))
     }
 
     /// Fails if a later record may be a header too. `columns` has what the rows between them show.
-    /// One that has the key's name, but no other sign of being one, gets a remark.
     pub(super) fn check_is_only_one(
         &self,
         record: &Record,
         columns: &[Evidence],
         options: &ImportOptions,
-    ) -> Result<Option<String>> {
+    ) -> Result<Option<Doubt>> {
+        let on_key = self.check_key_name(record, columns, options)?;
+        Ok(on_key.or(self.check_shared_names(record, columns, options)?))
+    }
+
+    /// Finds a header that calls the key something else, or is joined to the end of a row.
+    fn check_shared_names(
+        &self,
+        record: &Record,
+        columns: &[Evidence],
+        options: &ImportOptions,
+    ) -> Result<Option<Doubt>> {
+        let places = labels(record).enumerate();
+        let places = Vec::from_iter(places.filter_map(|(at, it)| Some((at, self.column_of(it)?))));
+        if places.is_empty() {
+            return Ok(None);
+        }
+        let shared = places.iter().unique_by(|it| it.1).count();
+        let (has_several, has_all_but_one) = (shared > 1, shared + 1 >= self.record.width());
+        let ends_with_name = |cell: &[u8]| {
+            let starts = 1.max(cell.len().saturating_sub(limits::NAME_BYTES))..cell.len();
+            starts.into_iter().any(|start| self.column_of(&cell[start..]).is_some())
+        };
+        let is_joint = record.width() > self.names.len()
+            && (has_several || labels(record).any(ends_with_name));
+        let stands_out =
+            record.follows_gap || (columns.iter().any(Evidence::is_typed) && is_all_text(record));
+        // A row may name columns, as a match's winner is `home`, so one sign is too few.
+        let signs = [has_several, has_all_but_one, stands_out].into_iter().filter(|it| *it).count();
+        let moves_columns = signs > 1 && places.iter().any(|(at, own)| at != own);
+        let (first, line) = (self.record.line, record.line);
+        ensure!(
+            options.header_line.is_some() || !(is_joint || moves_columns),
+            "line {line} seems to have another header than line {first}; save each table as a file \
+             of its own, or if it is a row, pass --header-line {first}"
+        );
+        Ok((signs > 0).then_some(Doubt::HeaderNames))
+    }
+
+    /// The place of the column that a cell names, in any case.
+    fn column_of(&self, cell: &[u8]) -> Option<usize> {
+        let lowered = || cell.iter().map(u8::to_ascii_lowercase);
+        let found = self.words.binary_search_by(|(word, _)| word.bytes().cmp(lowered()));
+        found.ok().map(|nth| self.words[nth].1)
+    }
+
+    fn check_key_name(
+        &self,
+        record: &Record,
+        columns: &[Evidence],
+        options: &ImportOptions,
+    ) -> Result<Option<Doubt>> {
         let (key, first, line) = (options.key.as_bytes(), self.record.line, record.line);
         if !labels(record).any(|cell| cell.eq_ignore_ascii_case(key)) {
             return Ok(None);
@@ -109,8 +166,7 @@ impl Header {
             // A title has a label before the key's name, and a header seldom has numbers.
             let may_follow_title = own_place != Some(0)
                 && line - first < SAMPLE_RECORDS as u64
-                && (named().any(|name| name.ends_with(b":"))
-                    || labels(record).all(|cell| utf8(cell).is_ok_and(types::is_text)));
+                && (named().any(|name| name.ends_with(b":")) || is_all_text(record));
             Some(place) == own_place
                 || record.follows_gap
                 || may_follow_title
@@ -122,8 +178,7 @@ impl Header {
             "lines {first} and {line} both name the key, and either may be the header; say which \
              with --header-line, or if both are, save each table as a file of its own"
         );
-        Ok((!key.is_empty())
-            .then(|| format!("line {line} has the key's name, but is read as a row")))
+        Ok((!key.is_empty()).then_some(Doubt::KeyName))
     }
 }
 
@@ -176,10 +231,14 @@ impl Candidate<'_> {
 /// Whether the header has a space beside each of its delimiters.
 fn is_padded(text: &[u8], header: &Candidate) -> Result<bool> {
     let mut records = Records::new(text, Dialect { is_padded: false, ..header.dialect });
-    while let Some(record @ Record { cells, quoted, .. }) = records.next()? {
+    while let Some(record @ Record { cells, quoted, padding, .. }) = records.next()? {
         if record.line == header.record.line {
             let bare = |place| if quoted.contains(&place) { &[][..] } else { &cells[place] };
-            let has_space = |at| bare(at - 1).ends_with(b" ") || bare(at).starts_with(b" ");
+            let has_space = |at| {
+                padding.contains_key(&(at - 1))
+                    || bare(at - 1).ends_with(b" ")
+                    || bare(at).starts_with(b" ")
+            };
             return Ok(record.width() > 1 && (1..record.width()).all(has_space));
         }
     }
@@ -192,6 +251,10 @@ fn labels(record: &Record) -> impl Iterator<Item = &[u8]> {
         rest @ [b'"', name @ .., b'"'] if rest.len() < cell.len() => name.trim_ascii(),
         name => name.trim_ascii(),
     })
+}
+
+fn is_all_text(record: &Record) -> bool {
+    labels(record).all(|cell| utf8(cell).is_ok_and(types::is_text))
 }
 
 fn place_of(name: &[u8], record: &Record) -> Option<usize> {

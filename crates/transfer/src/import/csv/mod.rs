@@ -1,5 +1,6 @@
 //! CSV as people save it. A column has one type in all the rows of all the files of an import.
 
+mod doubts;
 mod header;
 mod records;
 
@@ -10,6 +11,7 @@ use indexmap::IndexMap;
 use meridian_model::api::excerpt;
 use meridian_model::{Key, ValueRef, limits};
 
+use self::doubts::{Doubt, Doubts};
 use self::header::Header;
 use self::records::{Dialect, Record, Records};
 use super::ImportOptions;
@@ -21,6 +23,8 @@ pub(super) struct CsvFile {
     header: Header,
     /// For each column through the last that has a name.
     columns: Vec<(ColumnUse, ColumnType)>,
+    /// The most cells that a row may have, empty ones included.
+    row_cells: usize,
 }
 
 /// A row's entity, and the cells that have an attribute's value, each with its column.
@@ -40,12 +44,18 @@ impl CsvFile {
             survey
                 .note(format!("{shown}: spaces around cells are dropped, as the header has them"));
         }
+        if file.row_cells > names.len() {
+            survey.note(format!(
+                "{shown}: every row has more cells than the header; empty ones at the end are dropped"
+            ));
+        }
         let mut columns = Vec::from_iter(names.iter().map(|_| Evidence::default()));
-        let (mut on_header, mut on_quotes) = (None, file.check_quotes(&header.record, options)?);
+        let mut doubts = Doubts::default();
+        doubts.add(file.check_quotes(&header.record, options)?, &header.record);
         file.for_each_record(path, options, |record| {
             survey.count_row();
-            on_header = on_header.take().or(header.check_is_only_one(record, &columns, options)?);
-            on_quotes = on_quotes.take().or(file.check_quotes(record, options)?);
+            doubts.add(header.check_is_only_one(record, &columns, options)?, record);
+            doubts.add(file.check_quotes(record, options)?, record);
             let Ok((_, cells)) = file.split(record, options) else { return Ok(()) };
             for (column, cell) in cells {
                 let describe = || format!("{shown}:{} has {:?}", record.line, excerpt(cell));
@@ -59,10 +69,7 @@ impl CsvFile {
             }
             Ok(())
         })?;
-        on_header
-            .iter()
-            .chain(&on_quotes)
-            .for_each(|remark| survey.note(format!("{shown}: {remark}")));
+        doubts.notes().for_each(|note| survey.note(format!("{shown}: {note}")));
         // Commas divide cells where points mark decimals. Another column can only put that in doubt.
         let trusts_points =
             dialect.delimiter == b',' && !columns.iter().any(Evidence::has_decimal_comma);
@@ -76,7 +83,24 @@ impl CsvFile {
         let header = Header::find(TextFile::open(path, options.encoding)?, options)?;
         let named = &header.names[..header.record.width()];
         let uses = options.uses_of(&Vec::from_iter(named.iter().map(|it| &**it)))?;
-        Ok(Self { header, columns: uses.into_iter().map(|it| (it, ColumnType::Text)).collect() })
+        let columns = uses.into_iter().map(|it| (it, ColumnType::Text)).collect();
+        Ok(Self { row_cells: Self::row_cells(path, &header, options)?, header, columns })
+    }
+
+    /// As many as the header has, unless every whole row has more. One that has more than the others
+    /// has a delimiter in some cell, even if all that this pushes out is an empty one.
+    fn row_cells(path: &Path, header: &Header, options: &ImportOptions) -> Result<usize> {
+        let mut records = Records::new(TextFile::open(path, options.encoding)?, header.dialect);
+        let (own, mut fewest) = (header.names.len(), None);
+        while fewest.is_none_or(|it| it > own)
+            && let Some(record) = records.next()?
+        {
+            let found = record.cells.len();
+            if header.has_row(record) && found >= header.record.width() && record.width() <= own {
+                fewest = Some(found.min(fewest.unwrap_or(found)));
+            }
+        }
+        Ok(own.max(fewest.unwrap_or(own)))
     }
 
     pub(super) fn names(&self) -> &[String] {
@@ -107,30 +131,48 @@ impl CsvFile {
         let header = &self.header;
         let mut records = Records::new(TextFile::open(path, options.encoding)?, header.dialect);
         while let Some(record) = records.next()? {
-            if record.line > header.record.line && !header.is_repeated_by(record) {
+            if header.has_row(record) {
                 visit(record)?;
             }
         }
         Ok(())
     }
 
-    /// Fails if two stray quotes may have made one cell of several rows. If that cell's lines are
-    /// unlike rows, or its delimiters are spaced as in an address, it only gives a remark.
-    fn check_quotes(&self, record: &Record, options: &ImportOptions) -> Result<Option<String>> {
-        let Dialect { delimiter, is_padded, .. } = self.header.dialect;
-        let rows = self.columns.len()..=self.names().len().max(record.cells.len());
-        let cell_of_rows = record.cell_of_rows(delimiter, rows);
-        let cell = cell_of_rows.or_else(|| record.cell_of_divided_lines(delimiter));
-        let (Some(cell), None) = (cell, options.quotes) else { return Ok(None) };
-        let doubt = format!(
-            "quotes make one row of lines {} to {}, which may be rows of their own; pass \
-             --quotes text if they are",
-            record.line, record.last_line
+    /// Fails if stray quotes may have made one cell of several rows. It is only a doubt if the cell's
+    /// lines are unlike rows, or read as an address does, or the file's writer is seen to use quotes.
+    fn check_quotes(&self, record: &Record, options: &ImportOptions) -> Result<Option<Doubt>> {
+        let (first, last) = (record.line, record.last_line);
+        ensure!(
+            first == last || !record.runs_on,
+            "line {first}: a quote is left open, and takes in everything through line {last}; close \
+             it, or pass --quotes text"
         );
-        let is_spaced = cell.split(|it| *it == delimiter).skip(1).all(|it| it.starts_with(b" "));
-        let is_prose = is_spaced && !is_padded && b",;".contains(&delimiter);
-        ensure!(is_prose || cell_of_rows.is_none(), "{doubt}, or else --quotes enclose");
-        Ok(Some(doubt))
+        if first == last || options.quotes.is_some() {
+            return Ok(None);
+        }
+        let Header { dialect: Dialect { delimiter, is_padded, .. }, record: header, .. } =
+            &self.header;
+        let has_quoted_header = header.line < first && !header.quoted.is_empty();
+        let is_all_quoted = has_quoted_header && record.quoted.len() == record.cells.len();
+        let is_one_cell = |cell: &&[u8]| {
+            let mut pieces = cell.split(|it| it == delimiter).skip(1);
+            let is_spaced = pieces.all(|it| it.first().is_some_and(u8::is_ascii_whitespace));
+            let is_prose = is_spaced && !is_padded && b",;".contains(delimiter);
+            let ends_as_ditto = cell.iter().rfind(|it| **it != b' ') == Some(delimiter);
+            is_all_quoted
+                || (!ends_as_ditto && (is_prose || has_quoted_header || cell.contains(&b'"')))
+        };
+        let rows = self.columns.len()..=self.names().len().max(record.cells.len());
+        let cells = record.cells_of_rows(*delimiter, rows);
+        ensure!(
+            cells.iter().all(is_one_cell),
+            "quotes make one row of lines {first} to {last}, which may be rows of their own; pass \
+             --quotes text if they are, or else --quotes enclose"
+        );
+        if cells.is_empty() {
+            return Ok(record.has_divided_lines(*delimiter).then_some(Doubt::QuotedLines));
+        }
+        Ok(Some(Doubt::QuotedRows))
     }
 
     fn check_shape(&self, record: &Record, options: &ImportOptions) -> RowResult<()> {
@@ -142,7 +184,7 @@ impl CsvFile {
         } else if record.has_stray_quote {
             let advice = "quote the whole cell and double each quote inside it, or see --quotes";
             Err(format!("a cell goes on after its closing quote; {advice}"))
-        } else if found < named || record.width() > allowed {
+        } else if found < named || found > self.row_cells || record.width() > allowed {
             let extent = if last > record.line { &format!(" through line {last}") } else { "" };
             Err(format!("it has {found} cells{extent}, and the header names {named} columns"))
         } else {

@@ -3,7 +3,7 @@
 //! The parser accepts any quoting, so a stray quote would silently make one cell of the rows after
 //! it. Each record's own text is kept to notice that, and to bound its size.
 
-use std::collections::VecDeque;
+use std::collections::{BTreeMap, VecDeque};
 use std::io::{self, Read};
 use std::ops::RangeInclusive;
 
@@ -35,6 +35,8 @@ pub(super) struct Record {
     pub last_line: u64,
     /// The places of the cells that are enclosed in quotes.
     pub quoted: Vec<usize>,
+    /// How many spaces followed the closing quote at each such place. They are not in `cells`.
+    pub padding: BTreeMap<usize, usize>,
     /// An empty row comes just before it.
     pub follows_gap: bool,
     /// A stray quote has made it take in what follows.
@@ -71,20 +73,24 @@ impl<R: Read> Records<R> {
             let (mut span, mut quoting, mut is_loose) = (None, Quoting::CellStart, false);
             let (mut place, mut has_stray_quote) = (0, false);
             record.quoted.clear();
+            record.padding.clear();
             for byte in reader.get_mut().unparsed.drain(..length) {
                 if !lines.ends_line(byte) {
                     span.get_or_insert((lines.line, 0)).1 = lines.line;
                 }
                 let next = quoting.after(byte, *dialect);
-                if (quoting, next) == (Quoting::Closed, Quoting::CellStart) {
+                if quoting.is_closed() && next == Quoting::CellStart {
                     record.quoted.push(place);
+                } else if next == Quoting::Padded {
+                    *record.padding.entry(place).or_default() += 1;
                 }
                 place += usize::from(next == Quoting::CellStart && byte == dialect.delimiter);
                 quoting = next;
                 has_stray_quote |= quoting == Quoting::Stray;
                 is_loose |= has_stray_quote || (quoting == Quoting::Padded && !dialect.is_padded);
             }
-            record.quoted.extend((quoting == Quoting::Closed).then_some(place));
+            record.quoted.extend(quoting.is_closed().then_some(place));
+            record.drop_padding();
             if let Some((first, last)) = span.filter(|_| !record.cells.iter().all(is_blank)) {
                 record.has_stray_quote = has_stray_quote;
                 record.runs_on = quoting == Quoting::Open || (is_loose && last > first);
@@ -97,23 +103,28 @@ impl<R: Read> Records<R> {
 }
 
 impl Record {
+    fn drop_padding(&mut self) {
+        self.padding.retain(|place, _| self.quoted.binary_search(place).is_ok());
+        if !self.padding.is_empty() {
+            let spaces = |place| self.padding.get(&place).copied().unwrap_or(0);
+            let cells = self.cells.iter().enumerate();
+            self.cells = cells.map(|(at, it)| &it[..it.len().saturating_sub(spaces(at))]).collect();
+        }
+    }
+
     /// How many cells it has, through the last that is not blank.
     pub(super) fn width(&self) -> usize {
         self.cells.iter().rposition(|cell| !is_blank(cell)).map_or(0, |last| last + 1)
     }
 
-    /// A cell that has both a line break and the delimiter.
-    pub(super) fn cell_of_divided_lines(&self, delimiter: u8) -> Option<&[u8]> {
-        let mut cells =
-            self.cells.iter().take_while(|_| self.last_line > self.line && !self.runs_on);
-        cells.find(|cell| cell.contains(&delimiter) && cell.iter().any(|it| b"\r\n".contains(it)))
+    /// Whether a cell has both a line break and the delimiter.
+    pub(super) fn has_divided_lines(&self, delimiter: u8) -> bool {
+        let mut cells = self.cells.iter();
+        cells.any(|cell| cell.contains(&delimiter) && cell.iter().any(|it| b"\r\n".contains(it)))
     }
 
-    /// A cell of several lines, most of which would have as many cells as a row if quotes were text.
-    pub(super) fn cell_of_rows(&self, delimiter: u8, row: RangeInclusive<usize>) -> Option<&[u8]> {
-        if self.last_line == self.line || self.runs_on {
-            return None;
-        }
+    /// The cells of several lines, most of which would be as wide as a row if quotes were text.
+    pub(super) fn cells_of_rows(&self, delimiter: u8, row: RangeInclusive<usize>) -> Vec<&[u8]> {
         let has_rows = |&(place, cell): &(usize, &[u8])| {
             let lines = Vec::from_iter(cell.split(|byte| b"\r\n".contains(byte)));
             let (last, mut rows, mut others) = (lines.len() - 1, 0, 0);
@@ -128,7 +139,7 @@ impl Record {
             }
             rows > 1 && rows >= others
         };
-        self.cells.iter().enumerate().find(has_rows).map(|(_, cell)| cell)
+        self.cells.iter().enumerate().filter(has_rows).map(|(_, cell)| cell).collect()
     }
 }
 
@@ -149,6 +160,10 @@ enum Quoting {
 }
 
 impl Quoting {
+    fn is_closed(self) -> bool {
+        matches!(self, Self::Closed | Self::Padded)
+    }
+
     fn after(self, byte: u8, Dialect { delimiter, has_quotes, .. }: Dialect) -> Self {
         match (self, byte) {
             (Self::Open, b'"') => Self::Closed,

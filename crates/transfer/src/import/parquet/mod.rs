@@ -21,7 +21,7 @@ use self::raw::PlainRowGroup;
 use self::schema::Column;
 use super::ImportOptions;
 use super::source::{ColumnUse, Row, RowResult, RowVisitor, Survey, in_column};
-use crate::attribute_map::{AttributeMap, KEY_COLUMN, is_shown_as};
+use crate::attribute_map::{AttributeMap, KEY_COLUMN, as_exported, is_export, is_shown_as};
 use crate::checksum;
 
 /// The rows that are decoded at once. Each value in them may be a megabyte.
@@ -34,6 +34,12 @@ pub(super) struct ParquetFile {
     columns: Vec<UsedColumn>,
 }
 
+pub(super) struct Surveyed {
+    /// Of its columns, and of the attributes that they stand for.
+    pub names: Vec<String>,
+    pub is_export: bool,
+}
+
 struct UsedColumn {
     own: Column,
     usage: ColumnUse,
@@ -42,8 +48,8 @@ struct UsedColumn {
 }
 
 impl ParquetFile {
-    /// Reads a whole file. Gives the names of its columns, and of the attributes that they stand for.
-    pub(super) fn survey(path: &Path, survey: &mut Survey<'_>) -> Result<Vec<String>> {
+    /// Reads a whole file.
+    pub(super) fn survey(path: &Path, survey: &mut Survey<'_>) -> Result<Surveyed> {
         // The library panics on some damaged pages.
         catch_unwind(AssertUnwindSafe(|| Self::open(path, survey.options)?.check(survey)))
             .unwrap_or_else(|_| Err(anyhow!("it is damaged")))
@@ -95,7 +101,7 @@ impl ParquetFile {
         Ok(Self { reader, attributes, columns })
     }
 
-    fn check(&self, survey: &mut Survey<'_>) -> Result<Vec<String>> {
+    fn check(&self, survey: &mut Survey<'_>) -> Result<Surveyed> {
         self.attributes.doubts().for_each(|doubt| survey.note(doubt.clone()));
         for UsedColumn { own, .. } in &self.columns {
             if let Some(remark) = values::remark(own) {
@@ -116,9 +122,10 @@ impl ParquetFile {
             }
             Ok(())
         })?;
-        let fields = self.reader.metadata().file_metadata().schema().get_fields();
+        let metadata = self.reader.metadata().file_metadata();
+        let fields = metadata.schema().get_fields();
         let names = fields.iter().flat_map(|it| [it.name(), self.attributes.of(it.name())]);
-        Ok(names.map(String::from).collect())
+        Ok(Surveyed { names: names.map(String::from).collect(), is_export: is_export(metadata) })
     }
 
     pub(super) fn read(&self, options: &ImportOptions, visit: RowVisitor<'_>) -> Result<()> {
@@ -161,7 +168,7 @@ impl ParquetFile {
         for UsedColumn { own, usage, copies } in &self.columns {
             let (shown, mut exact) = (next(own)?, None);
             for copy in copies {
-                match (next(copy)?, &shown) {
+                match (next(copy)?.map(|it| as_exported(copy.name(), it)), &shown) {
                     (Some(value), Some(shown)) if is_shown_as(&value, shown) => exact = Some(value),
                     (Some(_), _) => on_edit(own.name(), copy.name()),
                     (None, _) => {}
