@@ -10,4 +10,4 @@ A forward step of 5 s or more counts as a restart, since a machine that is resum
 Ignoring the step would let a resumed machine vote from an old state. No other sign of a resumption has been tried.
 
 ## Test
-None is expected to fail. The audit counts a stall from a region's last step.
+None is expected to fail. A later check passed, but counted each stall from a region's last step.
