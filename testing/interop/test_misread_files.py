@@ -119,6 +119,16 @@ def test_a_file_with_two_readings_is_refused(load: Importer, case: str) -> None:
     assert cause in load.said
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the joint passes for a bad row")
+def test_a_joined_header_that_shares_only_the_key_is_found(load: Importer) -> None:
+    assert load("id,from\na,OSLid,to\nb,BGO\n") == {}
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the rows pass for a title")
+def test_rows_above_the_header_are_imported_or_refused(load: Importer) -> None:
+    assert list(load("a,1,\nb,2,\nid,kg,note\nz,3,x\n")) in ([], ["a", "b", "z"])
+
+
 def test_an_option_chooses_the_reading(load: Importer) -> None:
     assert [row["port"] for row in load(DITTOS, "--quotes=text").values()] == ['"', "Oslo", '"']
     assert list(load(DITTOS, "--quotes=enclose")) == ["a"]
