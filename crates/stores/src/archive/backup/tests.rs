@@ -357,18 +357,15 @@ fn a_log_whose_positions_lead_the_date_is_taken_to_have_kept_its_lead() {
 #[test]
 fn a_backup_whose_keys_were_picked_for_their_buckets_is_sound() {
     let folder = tempfile::tempdir().unwrap();
-    let shards = write_backup(folder.path(), 2, 0);
-    for (store, picked) in shards.iter().zip([Buckets::part(0, 3), Buckets::part(1, 2)]) {
-        let place = Location::Folder(folder.path().into()).shard(u16::from(picked.start > 0));
-        store.import(&BTreeMap::new(), &0.into()).unwrap();
-        let spec = StoreSpec { tuning: Tuning::default(), ..spec(0, 1) };
-        let store = place.open_archive(&spec).unwrap();
-        for number in 1..=9 {
-            let batch = fold(number, store.applied().position, picked);
-            store.apply(FoldNumber(number), &[batch]).unwrap();
-        }
-        store.save().unwrap();
+    write_backup(folder.path(), 2, 0);
+    let spec = common::spec(StoreKind::Archive, Tuning::default());
+    for (nth, picked) in [(0, Buckets::part(0, 4)), (1, Buckets::part(1, 2))] {
+        let writes = (0..2_000).map(|it| common::set(&key(it), "a", ValueRef::Boolean(true)));
+        let writes = writes.filter(|it| picked.holds(&it.entity)).map(|it| (it.entity, it.changes));
+        let store = Location::Folder(folder.path().into()).shard(nth).open_archive(&spec).unwrap();
+        store.import(&BTreeMap::from_iter(writes), &0.into()).unwrap();
+        extend(&store, 1..=1, picked);
     }
-    rewrite_summary(folder.path(), |it| BackupSummary { position: Position(9_040), ..it });
+    rewrite_summary(folder.path(), |it| BackupSummary { position: Position(1_040), ..it });
     open(folder.path()).unwrap().check(drop).unwrap();
 }
