@@ -11,4 +11,4 @@ the upgrade is opened by no node, and keeps its old functions.
 
 **Test.** `a_schema_that_is_renamed_has_nothing_to_do_with_its_successor`, in `crates/stores/tests/postgres/readers.rs`.
 
-**Cost.** `DROP VIEW progress` needs `CASCADE`.
+**Cost.** The binding [kept older dumps from restoring](old-dump-does-not-restore.md), and is now to `versions`.

@@ -8,6 +8,7 @@ import json
 import re
 import shutil
 import signal
+import subprocess
 import tarfile
 from collections import Counter
 from collections.abc import Iterator
@@ -19,7 +20,7 @@ import pytest
 
 from harness import BINARY, eventually
 from old_site import RECORDINGS, RELEASES, Json, Site
-from servers import S3, Postgres
+from servers import S3, Postgres, postgres_programs
 
 OPAQUE = {"bookmark", "stamp", "next_page", "message"}
 """Fields whose text may change. The old bookmarks and page tokens are sent, and must still work."""
@@ -298,6 +299,7 @@ def test_copies_in_postgres_and_on_s3_open_whole(folder: Path, postgres: Postgre
     url = postgres.new_database()
     with postgres.connect(url) as connection:
         connection.execute((folder / "dump.sql").read_bytes())
+    dump = subprocess.check_output([postgres_programs() / "pg_dump", "-Fc", url])
     file = folder / "cluster.toml"
     file.write_text(re.sub(r"postgres://[^\"]*", url, file.read_text()))
     for path in (folder / "bucket").rglob("*"):
@@ -319,3 +321,7 @@ def test_copies_in_postgres_and_on_s3_open_whole(folder: Path, postgres: Postgre
         key = "SELECT pg_get_indexdef('meridian.versions_pkey'::regclass, 4, true)"
         assert connection.execute(key).fetchall() == [("since",)], "it was not migrated"
     assert objects.items() <= s3.list("old/").items()
+
+    # A dump from before the upgrade replaces the upgraded schema.
+    restore = [str(postgres_programs() / "pg_restore"), "--clean", "-1", "-d", url]
+    subprocess.run(restore, input=dump, check=True)

@@ -47,11 +47,52 @@ def follows(tables, position, unless, schema="meridian"):
     return has_reached(tables, position, schema)
 
 
-@pytest.mark.parametrize(("written", "schema"), [("East", "east"), ("%22East%22", '"East"')])
+@pytest.mark.parametrize(
+    ("written", "schema"),
+    [
+        ("East", "east"),
+        ("%22East%22", '"East"'),
+        ("us-east", '"us-east"'),
+        ("3pl.%C3%89,public", '"3pl.É"'),
+        ("%22a,%22%22b%22,public", '"a,""b"'),
+    ],
+)
 def test_a_schemas_name_is_read_as_postgresql_reads_it(tables, stack, tmp_path, written, schema):
     cluster = Small(tmp_path, stack, f"{tables.url}?options=-csearch_path%3D{written}")
     position = write(cluster.found().grow())
     assert follows(tables, position, lambda: cluster.sql[0].logged("not exist"), schema)
+
+
+def test_tables_further_along_the_search_path_stay_in_use(tables, stack, tmp_path):
+    """Given `East,public`, release 0.2.0 put them in `public`."""
+    cluster = Small(tmp_path, stack, f"{tables.url}?options=-csearch_path%3DEast,public")
+    position = write(cluster.found().grow())
+    eventually("SQL is filled", lambda: has_reached(tables, position, "east"))
+    for node in cluster.sql:
+        node.kill()
+    tables.query("DROP SCHEMA public; ALTER SCHEMA east RENAME TO public")
+    for node in cluster.sql:
+        node.start()
+    position = write(cluster)
+    eventually("SQL goes on", lambda: has_reached(tables, position, "public"))
+    assert tables.query("SELECT to_regnamespace('east')") == (None,)
+
+
+def test_published_tables_get_their_keys_back(tables, stack, tmp_path):
+    cluster = Small(tmp_path, stack, tables.url).found().grow()
+    tables.at(write(cluster))
+    for node in cluster.sql:
+        node.kill()
+    tables.query("CREATE PUBLICATION everything FOR ALL TABLES")
+    for name in "versions", "shards":
+        tables.query(f"ALTER TABLE meridian.{name} DROP CONSTRAINT {name}_pkey")
+        tables.query(f"DROP TRIGGER foreign_write ON meridian.{name}")
+        tables.query(f"INSERT INTO meridian.{name} TABLE meridian.{name}")
+    for node in cluster.sql:
+        node.start()
+    assert follows(tables, write(cluster), lambda: cluster.sql[0].logged("replica identity"))
+    assert tables.query("SELECT count(*) FROM meridian.entities") == (1,)
+    assert tables.query("SELECT count(*) FROM pg_class WHERE relreplident = 'f'") == (0,)
 
 
 def test_only_the_writers_keep_their_connections(tables, stack, tmp_path):

@@ -31,24 +31,32 @@ CREATE TABLE IF NOT EXISTS versions (
 
 -- While a table had no key, a restore may have repeated its rows. The checksums judge what is left.
 -- `since` is in the key only to tell the newest row from those that an old snapshot still sees as such.
--- A published table with no key refuses any DELETE, even while it is empty.
-DO $$ BEGIN
+-- A published table with no key refuses any DELETE, unless it has another replica identity.
+DO $$
+DECLARE
+    keyless regclass[] := ARRAY(SELECT oid FROM pg_class
+        WHERE oid IN ('versions'::regclass, 'shards'::regclass)
+        AND relreplident = 'd' AND to_regclass(relname || '_pkey') IS NULL);
+    one regclass;
+BEGIN
+    FOREACH one IN ARRAY keyless LOOP
+        EXECUTE format('ALTER TABLE %s REPLICA IDENTITY FULL', one);
+    END LOOP;
     IF to_regclass('versions_pkey') IS NULL THEN
-        IF EXISTS (TABLE versions) THEN
-            DELETE FROM versions WHERE ctid = ANY (ARRAY(SELECT twin FROM (
-                SELECT lead(ctid) OVER (PARTITION BY key, name, until) AS twin FROM versions
-            ) AS twins WHERE twin IS NOT NULL));
-        END IF;
+        DELETE FROM versions WHERE ctid = ANY (ARRAY(SELECT twin FROM (
+            SELECT lead(ctid) OVER (PARTITION BY key, name, until) AS twin FROM versions
+        ) AS twins WHERE twin IS NOT NULL));
         DROP INDEX IF EXISTS versions_next_pkey;
         ALTER TABLE versions ADD PRIMARY KEY (key, name, until, since);
     END IF;
     IF to_regclass('shards_pkey') IS NULL THEN
-        IF EXISTS (TABLE shards) THEN
-            DELETE FROM shards WHERE ctid = ANY (ARRAY(
-                SELECT lead(ctid) OVER (PARTITION BY shard) FROM shards));
-        END IF;
+        DELETE FROM shards WHERE ctid = ANY (ARRAY(
+            SELECT lead(ctid) OVER (PARTITION BY shard) FROM shards));
         ALTER TABLE shards ADD PRIMARY KEY (shard);
     END IF;
+    FOREACH one IN ARRAY keyless LOOP
+        EXECUTE format('ALTER TABLE %s REPLICA IDENTITY DEFAULT', one);
+    END LOOP;
 END $$;
 
 CREATE INDEX IF NOT EXISTS overtaken ON versions (until) WHERE until < 9223372036854775807;
@@ -111,7 +119,7 @@ CREATE OR REPLACE VIEW progress AS
     FROM shards;
 
 -- GUARDS
--- Anybody may call these, and two run as their owner. So they find nothing by the search path, which
+-- Anybody may call these, and two run as their owner. So those find nothing by the search path, which
 -- after a renaming would lead to another schema.
 
 -- After anybody else's write, no shard is read or written until its node has checked its rows.
@@ -127,14 +135,31 @@ BEGIN
     RETURN NULL;
 END $$;
 
-CREATE OR REPLACE FUNCTION require_whole(whole bigint, has_same_file boolean) RETURNS bigint
+-- Ties a boot to this very version of both triggers, so a lease also ends if a table is replaced,
+-- or a trigger is turned off for a moment.
+--
+-- Under the search path of `whole_position`, it is instead that function's body, and takes the OID of
+-- `versions`. Restoring a dump of 0.2.0 drops the schema's objects by name, and fails if there is one
+-- more, or if `whole_position` depends on `progress` or `shards`.
+CREATE OR REPLACE FUNCTION fencing_token(boot bigint) RETURNS bigint
 LANGUAGE plpgsql STABLE PARALLEL SAFE AS $$
+DECLARE
+    whole bigint;
 BEGIN
+    IF current_setting('search_path') <> 'pg_catalog, pg_temp' THEN
+        RETURN (SELECT boot # bit_xor(hashtextextended(oid || '/' || xmin, 0)) FROM pg_trigger
+            WHERE tgrelid IN (to_regclass('versions'), to_regclass('shards'))
+            AND tgname = 'foreign_write' AND tgenabled = 'A' HAVING count(*) = 2);
+    END IF;
+    -- The condition fails if another schema has just taken the name.
+    EXECUTE (SELECT format('SELECT position FROM %s.progress WHERE %L::regclass = $1', schema, identity)
+        FROM pg_identify_object('pg_class'::regclass, boot::oid, 0)) INTO whole USING boot::oid;
     IF whole IS NULL THEN
         RAISE object_not_in_prerequisite_state
             USING MESSAGE = 'the shards have no position in common yet',
                   HINT = 'The log is empty, or a shard is being filled or checked, or is far behind, or is not from this log. See meridian status.';
-    ELSIF has_same_file IS NOT TRUE THEN
+    -- A truncation hides rows from earlier snapshots too, but their pg_class still names the old file.
+    ELSIF NOT EXISTS (SELECT FROM pg_class WHERE oid = boot::oid AND relfilenode = pg_relation_filenode(oid)) THEN
         RAISE serialization_failure
             USING MESSAGE = 'versions has been truncated or rewritten since this snapshot was taken',
                   HINT = 'Run the transaction again.';
@@ -142,13 +167,11 @@ BEGIN
     RETURN whole;
 END $$;
 
--- Being STABLE, it sees the snapshot of the query that calls it. A truncation hides rows from earlier
--- snapshots too, but their pg_class still names the old file.
+-- Being STABLE, it sees the snapshot of the query that calls it. Only a body in SQL stays bound to its
+-- table through a renaming and a restore.
 CREATE OR REPLACE FUNCTION whole_position() RETURNS bigint
 LANGUAGE sql STABLE PARALLEL SAFE SECURITY DEFINER SET search_path = pg_catalog, pg_temp
-RETURN require_whole(
-    (SELECT position FROM progress),
-    (SELECT relfilenode = pg_relation_filenode(oid) FROM pg_class WHERE oid = 'versions'::regclass));
+RETURN fencing_token('versions'::regclass::oid::bigint);
 -- GUARDS
 
 CREATE OR REPLACE TRIGGER foreign_write BEFORE INSERT OR UPDATE OR DELETE OR TRUNCATE ON versions
@@ -163,15 +186,6 @@ ALTER TABLE shards ENABLE ALWAYS TRIGGER foreign_write;
 
 -- The trigger may have been missing until now.
 UPDATE shards SET boot = NULL, position = 0;
-
--- Ties a boot to this very version of both triggers, so a lease also ends if a table is replaced,
--- or a trigger is turned off for a moment.
-CREATE OR REPLACE FUNCTION fencing_token(boot bigint) RETURNS bigint LANGUAGE plpgsql STABLE AS $$
-BEGIN
-    RETURN (SELECT boot # bit_xor(hashtextextended(oid || '/' || xmin, 0)) FROM pg_trigger
-        WHERE tgrelid IN (to_regclass('versions'), to_regclass('shards'))
-        AND tgname = 'foreign_write' AND tgenabled = 'A' HAVING count(*) = 2);
-END $$;
 
 -- The last condition is tested once, before any row, so that it refuses even if there is none.
 CREATE OR REPLACE VIEW entities AS
