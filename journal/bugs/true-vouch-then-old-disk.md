@@ -33,4 +33,4 @@ So a waiver names the group's latest term, and a replica that takes it moves pas
 
 ## Cost
 A group that loses a survivor just as its suspended member returns needs `--stopped`, even if the survivor has plainly died. A waiver costs an election.
-The command and the nodes must be of one release for it: that of 0.2.0 sends no waiver, and nodes of 0.2.0 still waive at any word.
+The command of 0.2.0 sends no waiver, and nodes of 0.2.0 still waive at any word. So [a mixed region](vouch-fails-in-a-mixed-region.md) needs the new command.

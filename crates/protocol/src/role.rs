@@ -111,7 +111,8 @@ pub enum AdminCommand {
     /// No process that has counted as the replica in the lane `missing` still runs, so a suspended
     /// member may take its place. Only this boot believes it, and only of suspensions `through` here.
     /// It adds no weight to a vote or an ack of this `term`, or of an earlier one.
-    Waive { boot: BootId, missing: Lane, through: Index, term: u64 },
+    /// Those are of one group, so a hub is told for its sequencer and for its merger apart.
+    Waive { boot: BootId, missing: Lane, through: Index, term: u64, in_merger: bool },
     /// The replica in this lane of its group is being moved, or its machine has refused a connection.
     /// This is only a hint, and is repeated for as long as it holds.
     HasStopped(Lane),

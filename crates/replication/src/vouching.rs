@@ -57,9 +57,9 @@ pub struct Waiver {
 
 /// Those that the groups of these replicas need, besides a word for their disks.
 pub fn waivers(cluster: &Cluster, statuses: &StatusSnapshot<'_>, replicas: &[Peer]) -> Vec<Waiver> {
-    let waiver_for = |first: Peer| {
+    let waiver_for = |(first, in_merger): (Peer, bool)| {
         let members = || cluster.lanes().map(|lane| first.in_lane(lane));
-        let status = |peer| statuses.get(&peer)?.groups().next();
+        let status = |peer| statuses.get(&peer)?.groups().nth(in_merger.into());
         let (voters, others): (Vec<_>, Vec<_>) = members().partition(|peer| {
             status(*peer).is_some_and(|it| !matches!(it.replica_state, Empty | Superseded))
         });
@@ -71,12 +71,14 @@ pub fn waivers(cluster: &Cluster, statuses: &StatusSnapshot<'_>, replicas: &[Pee
         let through = answers.iter().map(|(_, it)| it.last).max()?;
         let term = answers.iter().map(|(_, it)| it.term).max()?;
         let lane = missing.lane()?;
-        let waive = |boot| AdminCommand::Waive { boot, missing: lane, through, term };
+        let waive = |boot| AdminCommand::Waive { boot, missing: lane, through, term, in_merger };
         let commands = answers.iter().map(|(peer, it)| (*peer, waive(it.boot))).collect();
         voters.iter().any(|it| is_suspended(*it)).then_some(Waiver { missing, commands })
     };
-    let groups = BTreeSet::from_iter(replicas.iter().map(|it| it.in_lane(Lane(0))));
-    groups.into_iter().filter_map(waiver_for).collect()
+    let firsts = BTreeSet::from_iter(replicas.iter().map(|it| it.in_lane(Lane(0))));
+    // In a cluster of one region, the merger suspends its members too.
+    let groups = firsts.into_iter().flat_map(|first| [(first, false), (first, true)]);
+    groups.filter_map(waiver_for).collect()
 }
 
 fn needed<'a>(

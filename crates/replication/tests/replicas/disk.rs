@@ -41,6 +41,12 @@ impl TestImage {
         self
     }
 
+    /// The same, as release 0.2.0 takes it: that knows of no lock.
+    pub(crate) fn without_lock(mut self) -> Self {
+        self.identity.lock = 0;
+        self
+    }
+
     fn apply(&mut self, change: DiskChange) {
         match change {
             DiskChange::Append { first, records, .. } => {

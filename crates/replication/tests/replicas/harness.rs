@@ -192,7 +192,13 @@ impl GroupHarness {
         let term = members.iter().map(|at| self.replicas[*at].group.term()).max().unwrap();
         let (missing, through) = (Lane(missing), last.unwrap());
         for member in members {
-            self.admin(*member, |boot| AdminCommand::Waive { boot, missing, through, term });
+            self.admin(*member, |boot| AdminCommand::Waive {
+                boot,
+                missing,
+                through,
+                term,
+                in_merger: false,
+            });
         }
     }
 

@@ -126,7 +126,7 @@ fn a_waiver_that_comes_late_ends_no_later_suspension() {
     let mut rig = led_by_the_first(3);
     let (missing, through) = (Lane(0), rig.replicas[1].group.last_index());
     suspend_the_third(&mut rig);
-    rig.admin(1, |boot| AdminCommand::Waive { boot, missing, through, term: 1 });
+    rig.admin(1, |boot| AdminCommand::Waive { boot, missing, through, term: 1, in_merger: false });
     assert!(!rig.elects(1, &[1, 2]));
 }
 
@@ -321,6 +321,18 @@ fn a_clone_has_no_sponsor_however_often_it_restarts() {
     assert!(rig.elects(1, SURVIVORS) && rig.registers(0, SURVIVORS));
     rig.restart(0);
     assert!(rig.registers(0, SURVIVORS));
+}
+
+// Known issue: going-back-beside-a-dead-node-stops.
+#[test]
+#[should_panic(expected = "it waits for a word")]
+fn a_survivor_that_goes_back_a_release_is_sponsored() {
+    let mut rig = led_by_the_first(3);
+    rig.replace(0, rig.backup(0).cloned());
+    assert!(rig.registers(0, ALL));
+    suspend_the_third(&mut rig);
+    rig.replace(0, rig.backup(0).without_lock());
+    assert!(rig.elects(1, SURVIVORS), "it waits for a word");
 }
 
 /// All three are back, so the group must take the clone for a machine that has rebooted.

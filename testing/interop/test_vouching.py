@@ -1,0 +1,114 @@
+"""`meridian vouch --stopped` ends the wait of a cluster that has one region."""
+
+import json
+import signal
+import threading
+from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
+from pathlib import Path
+from typing import Any
+
+import httpx
+import pytest
+
+from harness import BINARY, Process, eventually
+from old_site import Json, Site
+
+CLUSTER = """\
+secure = false
+id = 1
+regions = ["east"]
+replicas = 3
+stripes = 1
+shards = {kv = 1, index = 1, archive = 1, stream = 1}
+"""
+NODE = """\
+[[nodes]]
+name = "east-{}"
+region = "east"
+api = "127.0.0.1:1"
+peer = "127.0.0.1:1"
+cores = 1
+disk_gb = 2
+roles = ["hub", "stripe/0", "kv/0", "index/0", "archive/0", "stream/0", "gateway"]
+"""
+
+
+def groups(site: Site, node: int) -> list[Json]:
+    """The sequencer, the merger and the stripe, as far as that node answers for them."""
+    try:
+        answer = site.http.get(f"http://{site.nodes[node]['api']}/admin/status").json()
+    except httpx.TransportError:
+        return []
+    statuses = [it["status"] or {} for it in answer.get("roles", [])]
+    return [it[key] for it in statuses for key in ("sequencer", "merger", "group") if key in it]
+
+
+def pass_off_as_released(site: Site, node: Json) -> None:
+    """To commands, the node then knows only edition 1, and no waiver, as one of 0.2.0 does."""
+
+    class Front(BaseHTTPRequestHandler):
+        def do_GET(self) -> None:
+            answer = site.http.get(f"http://{node['api']}{self.path}").json()
+            if self.path == "/admin/status":
+                answer["editions"]["newest"] = 1
+            self.answer(200, answer)
+
+        def do_POST(self) -> None:
+            body = json.loads(self.rfile.read(int(self.headers["content-length"])))
+            if "waive" in body["order"]:
+                self.answer(400, "unknown variant `waive`")
+            else:
+                answer = site.http.post(f"http://{node['api']}{self.path}", json=body)
+                self.answer(answer.status_code, answer.json())
+
+        def answer(self, code: int, body: Any) -> None:
+            self.send_response(code)
+            self.end_headers()
+            self.wfile.write(json.dumps(body).encode())
+
+    front = site.enter_context(ThreadingHTTPServer(("127.0.0.1", 0), Front))
+    threading.Thread(target=front.serve_forever).start()
+    site.callback(front.shutdown)
+    text = site.file.read_text().replace(f'"{node["api"]}"', f'"127.0.0.1:{front.server_port}"')
+    site.file = site.folder / "fronted.toml"
+    site.file.write_text(text)
+
+
+@pytest.mark.parametrize("is_released", [False, True])
+def test_a_suspended_node_takes_the_place_of_a_dead_one(tmp_path: Path, is_released: bool) -> None:
+    (tmp_path / "cluster.toml").write_text(CLUSTER + "".join(map(NODE.format, [1, 2, 3])))
+    with Site(BINARY, tmp_path) as site:
+
+        def kill(node: int) -> None:
+            process = site.processes.pop(node)
+            process.signal(signal.SIGKILL)
+            process.child.wait()
+
+        def count(node: int, field: str) -> int:
+            return sum(it[field] is not None for it in groups(site, node))
+
+        site.start()
+        site.until("init", "--found")
+        site.until_healthy()
+        eventually(
+            "the merger's log is the longer",
+            lambda: len(it := groups(site, 1)) == 3 and it[1]["last"] > it[0]["last"] + 20,
+        )
+        kill(2)
+        eventually("it is suspended", lambda: count(0, "sponsored") + count(1, "sponsored") == 6)
+        site.ask("write", entity="crate/1", set={"n": 1})
+        kill(0)
+        site.enter_context(Process(site.command(site.nodes[2]), tmp_path / "again.log"))
+        eventually("both answer", lambda: count(1, "boot") + count(2, "boot") == 6)
+        if is_released:
+            pass_off_as_released(site, site.nodes[2])
+        del site.nodes[0]
+
+        def has_leaders() -> bool:
+            assert "unknown variant" not in site.run("vouch", "east", "--stopped", "east-1").stderr
+            return [it["replica_state"] for it in groups(site, 1)] == ["registered"] * 3
+
+        eventually("the word is taken", has_leaders)
+        site.ask("write", entity="crate/2", set={"n": 2})
+        read = site.ask("read", entities=["crate/1"], latest=True)
+        assert read["entities"]["crate/1"]["n"]["value"] == 1
