@@ -21,6 +21,9 @@ const PROBATION: Duration = Duration::from_secs(60);
 /// If a leap is taken back any later, the step back may be what is wrong. So no more than this of
 /// the time that followed the leap is given up with it.
 const BRIEF: Duration = Duration::from_secs(60 * 60);
+/// Times that were no further ahead than this are given up even if the date may only have been slow.
+/// It is less than any two time zones differ by.
+const SLIGHT: Duration = Duration::from_secs(10 * 60);
 /// Beyond this many, the two spans that are closest become one.
 const MOST_SPANS: usize = 32;
 
@@ -59,8 +62,16 @@ impl DoubtfulTimes {
                 self.give_up(DateSpan { after: wrong[0].after, before });
             }
         } else if let Some(standstill) = self.standstill() {
-            // A date that leaps to catch up was slow. One that runs on was right, and the times were ahead.
-            self.give_up(leap.unwrap_or(standstill));
+            // A date that runs on until it has caught up was right, and the times were ahead. One that
+            // leaps by about their lead was slow, unless that was an outage.
+            let gain = self.last.map_or(Duration::ZERO, |(_, last)| proposed - last.proposed);
+            let lead = standstill.before - standstill.after;
+            if !(lead / 2..lead * 2).contains(&gain) || lead <= SLIGHT {
+                self.give_up(standstill);
+            }
+            if gain > STEP && after < proposed {
+                self.give_up(DateSpan { after, before: proposed });
+            }
             self.still_since = None;
         }
         self.leaps.retain(|it| proposed - it.before < it.before - it.after);
@@ -141,6 +152,36 @@ mod tests {
     #[test]
     fn nor_does_it_widen_the_doubt_while_times_are_ahead() {
         assert_eq!(spans([100..=110, 900..=902, 114..=200, 0..=8, 210..=2_000]), [[109, 902]]);
+    }
+
+    #[test]
+    fn nor_does_a_date_that_was_unset_for_a_moment_put_history_in_doubt() {
+        assert_eq!(spans([900..=910, 0..=1, 913..=920]), [[910, 913]]);
+    }
+
+    fn assert_doubted(time: u64, spans: &[[u64; 2]]) {
+        assert!(spans.iter().any(|it| it[0] < time && time < it[1]), "{time} is misdated");
+    }
+
+    #[test]
+    fn times_that_were_ahead_stay_in_doubt_if_the_date_catches_up_in_an_outage() {
+        assert_doubted(150, &spans([100..=110, 141..=175, 146..=155, 186..=190]));
+        assert_doubted(2_500, &spans([100..=110, 1_111..=3_000, 2_001..=2_900, 3_100..=3_200]));
+        assert_doubted(2_050, &spans([100..=110, 1_111..=3_000, 2_001..=2_100, 9_000..=9_100]));
+    }
+
+    // Known issue: outage-forgets-misdated-times.
+    #[test]
+    #[should_panic(expected = "is misdated")]
+    fn so_do_those_that_were_far_ahead_by_the_length_of_the_outage() {
+        assert_doubted(2_050, &spans([100..=110, 1_111..=3_000, 2_001..=2_100, 3_100..=3_200]));
+    }
+
+    // Known issue: lasting-fast-date-is-not-doubted.
+    #[test]
+    #[should_panic(expected = "is misdated")]
+    fn a_leap_is_in_doubt_however_late_it_is_taken_back() {
+        assert_doubted(120, &spans([100..=110, 131..=165, 146..=200]));
     }
 
     #[test]
