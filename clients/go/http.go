@@ -36,7 +36,7 @@ type answer struct {
 
 // leavesDoubt reports whether the send may have run, though the answer has this error.
 func (a answer) leavesDoubt(why *failure) bool {
-	if why.Code == ErrRefused || why.Code == ErrTooOld {
+	if why.Code == ErrRefused || why.Code == ErrTooOld || why.Code == ErrUnauthenticated {
 		return !a.isDirect
 	}
 	return !why.isFinal()

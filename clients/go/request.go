@@ -70,6 +70,8 @@ type call struct {
 	// lookAfter is where to look for it in the stream, once its id has been forgotten.
 	lookAfter  *Position
 	isAnswered bool
+	// wasRelayed says that its latest answer may have come through an HTTP proxy.
+	wasRelayed bool
 }
 
 // part is what has an id of its own.

@@ -211,6 +211,7 @@ func (d *delivery) post(ctx context.Context, to target, path string, body []byte
 	}
 	to.route.answered()
 	d.client.discover(to.route, to.gateway)
+	d.wasRelayed = !got.isDirect
 	it := got.open()
 	if it.Error != nil {
 		d.takeError(to, got.status, it.Error)

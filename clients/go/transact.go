@@ -218,6 +218,10 @@ func (a *attempt) commit() (Position, error) {
 	request.call.anchor = a.anchor
 	position, err := request.sendOnce(a.ctx)
 	a.anchor = request.call.anchor
+	// A proxy may have repeated it, and a check would take its own commit for a conflict.
+	if isDisallowed(err) && request.call.wasRelayed {
+		return 0, err
+	}
 	// A stale value may be why, or a pending one.
 	if isDisallowed(err) && hidden == nil {
 		return 0, cmp.Or(a.check(), err)

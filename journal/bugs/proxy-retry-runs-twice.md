@@ -16,7 +16,7 @@ A refusal or `too_old` ends no doubt unless the gateway says that no HTTP proxy 
 | Trust only a gateway's listed address | The runbook's balancer passes TCP through, and would be doubted needlessly. So would any other name for a gateway. |
 | Have the gateway mark relayed answers instead | An unmarked answer would be trusted, though a proxy may drop the mark. |
 
-A proxy that repeats requests and also passes on hop-by-hop headers, against RFC 9110, cannot be told from a direct connection. A repeat that is `invalid` or denied is still final: the library sends nothing more, though a token that expired between the two copies would hide a first one that ran.
+A proxy that repeats requests and also passes on hop-by-hop headers, against RFC 9110, cannot be told from a direct connection. A repeat that is `invalid` or `forbidden` is still final, and [the library sends nothing more](denied-repeat-reruns-a-transaction.md).
 
 ## Test
 `testing/interop/test_scenarios.py`, `test_a_write_that_a_proxy_repeats_abroad_runs_once` and `test_a_refusal_that_a_proxy_passes_on_leaves_doubt`. The made-up gateways of other tests now send the header with their refusals.

@@ -15,4 +15,4 @@ Gateways of 0.2.0 cannot read the new token, so it is given once the cluster wri
 `testing/interop/test_search.py`, `test_a_scans_token_fits_only_its_own_prefix_time_and_cluster`.
 
 ## Cost
-`page-token` 8, which is about 60 characters longer. Each page of a scan by time looks that time up.
+`page-token` 8, which is about 60 characters longer.

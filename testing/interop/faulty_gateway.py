@@ -21,6 +21,7 @@ LONGEST_REQUEST_LINE = 8 << 10
 """As in nginx, by default."""
 ERRORS = {
     "invalid": (400, "invalid"),
+    "unauthenticated": (401, "unauthenticated"),
     "too_old": (410, "too_old"),
     "overloaded": (429, "refused"),
     "unavailable": (503, "refused"),

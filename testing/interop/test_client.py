@@ -516,3 +516,11 @@ def test_a_watch_goes_by_the_value_of_a_key_that_is_an_enum(demo, own, by):
         position = client.write(update(key).set(n=1))
         events = client.watch(after=position - 1, **{by: key})
         assert isinstance(next(it for it in events if it.position >= position), Entry)
+
+
+def test_a_read_takes_keys_that_other_threads_are_still_reading(demo, own):
+    def later_keys(attempt):
+        yield pool.submit(attempt.get, own, "next").result(timeout=20) or own
+
+    with demo.client("east") as client, ThreadPoolExecutor(1) as pool:
+        assert client.transact(lambda it: it.read(later_keys(it))).value.entities == {own: {}}

@@ -276,6 +276,17 @@ def test_a_refusal_that_a_proxy_passes_on_leaves_doubt(
     assert [*scene.history(own).values()] == [1]
 
 
+@pytest.mark.parametrize("command", ["go", "python"], indirect=True)
+@pytest.mark.parametrize(("error", "told"), [("invalid",) * 2, ("unauthenticated", "unknown")])
+def test_a_commit_whose_repeat_fails_is_not_run_again(
+    scene: Scene, own: str, error: str, told: str
+) -> None:
+    script = Script(lambda call: call.forward() and call.error(error).replace(DIRECT, b""))
+    client = scene.client(scene.faulty(transact=script))
+    assert failure(lambda: client.transact(["increment", own, "n"])) == told
+    assert [*scene.history(own).values()] == [1]
+
+
 def test_a_stale_stamp_is_replaced(scene: Scene, own: str) -> None:
     script = Script(lambda call: call.error("too_old", look_after=0))
     assert {scene.client(scene.faulty(write=script)).write(own, n=1): 1} == scene.history(own)

@@ -164,17 +164,20 @@ impl<T> Pages<T> {
         }
         let (limit, page, at) = (self.limit, self.page.clone(), self.at);
         let mut bookmark = self.client.bookmark();
-        let call = match self.query.clone() {
+        let (call, scan) = match self.query.clone() {
             PagedQuery::Search(mut search) => {
                 search.count &= self.count.is_none();
-                Call::Search { search, limit, page, at }
+                (Call::Search { search, limit, page, at }, None)
             }
-            PagedQuery::Scan(prefix) => ScanCursor::call(prefix, limit, page, at, &mut bookmark)?,
-            PagedQuery::History(entity) => Call::History { entity, limit, page, at },
+            PagedQuery::Scan(prefix) => {
+                let (call, question) = ScanCursor::call(prefix, limit, page, at, &mut bookmark)?;
+                (call, Some(question))
+            }
+            PagedQuery::History(entity) => (Call::History { entity, limit, page, at }, None),
         };
         let mut prepared = self.client.prepare(call).with_bookmark(bookmark);
         let response = self.client.send(&mut prepared).await?;
-        let next_of_scan = ScanCursor::token_after(Some(&prepared.request.call), &response);
+        let next_of_scan = ScanCursor::token_after(scan, &response);
         let mut page = (self.unpack)(response.reply).ok_or_else(wrong_reply)?;
         page.next = page.next.or(next_of_scan);
         (self.page, self.finished) = (page.next.clone(), page.next.is_none());

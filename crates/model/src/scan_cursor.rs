@@ -17,45 +17,50 @@ pub struct ScanCursor {
     origin: Trailing<ScanOrigin>,
 }
 
-/// What the first page was asked for, and where.
-#[derive(Debug, Serialize, Deserialize)]
-struct ScanOrigin {
+/// What a scan's first page was asked for.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct ScanQuestion {
     /// The prefix is so much of the cursor's key.
     prefix_bytes: u32,
     time: Option<Date>,
+}
+
+#[derive(Debug, Serialize, Deserialize)]
+struct ScanOrigin {
+    question: ScanQuestion,
     /// It names the cluster, the log and its branch, so a gateway of any other refuses it.
     log: Bookmark,
 }
 
 impl ScanOrigin {
-    fn of(call: &Call, answered: &Bookmark, position: Position) -> Option<Self> {
-        let Call::Scan { filter, at, .. } = call else { return None };
-        let time = if let At::Time(time) = at { Some(*time) } else { None };
+    fn of(question: ScanQuestion, answered: &Bookmark, position: Position) -> Self {
         let point = answered.points.iter().find(|point| point.position >= position);
         let (log, points) = (answered.log, point.into_iter().copied().collect());
         let log = Bookmark { log, points, ..Bookmark::at(answered.cluster, Position::ZERO) };
-        Some(Self { prefix_bytes: filter.prefix.len() as u32, time, log })
+        Self { question, log }
     }
 
-    fn fits(&self, prefix: &str, at: At, bookmark: Option<&Bookmark>) -> bool {
-        prefix.len() == self.prefix_bytes as usize
-            && !matches!(at, At::Time(time) if Some(time) != self.time)
+    fn fits(&self, asked: ScanQuestion, bookmark: Option<&Bookmark>) -> bool {
+        asked.prefix_bytes == self.question.prefix_bytes
+            && (asked.time.is_none() || asked.time == self.question.time)
             && bookmark.is_none_or(|it| it.can_join(&self.log))
     }
 }
 
 impl ScanCursor {
     /// The token for the page after this answer, if it is a scan's and is not the last.
-    pub fn token_after(call: Option<&Call>, response: &CallResponse) -> Option<PageToken> {
+    pub fn token_after(
+        question: Option<ScanQuestion>,
+        response: &CallResponse,
+    ) -> Option<PageToken> {
         let Reply::Scan { position, entities, more: true, partial } = &response.reply else {
             return None;
         };
         let (key, state) = entities.last()?;
         let after_attribute =
             state.cells.last().filter(|_| *partial).map(|it| it.attribute.clone());
-        let call = call.filter(|_| Editions::in_force().written >= Edition::SECOND);
-        let origin =
-            Trailing(call.and_then(|it| ScanOrigin::of(it, &response.bookmark, *position)));
+        let question = question.filter(|_| Editions::in_force().written >= Edition::SECOND);
+        let origin = Trailing(question.map(|it| ScanOrigin::of(it, &response.bookmark, *position)));
         let cursor = Self { at: *position, after: key.clone(), after_attribute, origin };
         Some(PageToken(codec::to_text(Format::PageToken, &cursor)))
     }
@@ -68,27 +73,50 @@ impl ScanCursor {
         page: Option<PageToken>,
         at: At,
         bookmark: &mut Option<Bookmark>,
-    ) -> Result<Call, Error> {
+    ) -> Result<(Call, ScanQuestion), Error> {
+        let time = if let At::Time(time) = at { Some(time) } else { None };
+        let mut question = ScanQuestion { prefix_bytes: prefix.len() as u32, time };
         let filter = KeyFilter { prefix, ..KeyFilter::default() };
         let Some(PageToken(token)) = page else {
-            return Ok(Call::Scan { filter, after: None, after_attribute: None, limit, at });
+            return Ok((
+                Call::Scan { filter, after: None, after_attribute: None, limit, at },
+                question,
+            ));
         };
         let cursor = codec::from_text::<Self>(Format::PageToken, &token).ok().filter(|it| {
-            let fits = |origin: &ScanOrigin| origin.fits(&filter.prefix, at, bookmark.as_ref());
+            let fits = |origin: &ScanOrigin| origin.fits(question, bookmark.as_ref());
             filter.matches(&it.after) && it.origin.0.as_ref().is_none_or(fits)
         });
         let Self { at: position, after, after_attribute, origin } =
             cursor.ok_or_else(PageToken::misfit)?;
         at.require_page_at(position, true)?;
-        // A time always gives the same position. Asking by it passes it on to the next token.
+        // A token of edition 1 does not say whether it is for this time.
         let at = match (&origin.0, at) {
-            (Some(ScanOrigin { time: Some(time), .. }), _) => At::Time(*time),
             (None, At::Time(time)) => At::Time(time),
             _ => At::Exactly(position),
         };
-        if let Some(ScanOrigin { log, .. }) = origin.0 {
+        if let Some(ScanOrigin { question: first, log }) = origin.0 {
+            question = first;
             bookmark.get_or_insert_with(|| Bookmark::at(log.cluster, Position::ZERO)).join(&log);
         }
-        Ok(Call::Scan { filter, after: Some(after), after_attribute, limit, at })
+        Ok((Call::Scan { filter, after: Some(after), after_attribute, limit, at }, question))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::ClusterId;
+
+    #[test]
+    fn a_later_page_goes_by_its_position_since_its_time_may_be_forgotten() {
+        let (at, position) = (At::Time(Date::default()), Position(7));
+        let ask = |page| ScanCursor::call("a/".into(), 1, page, at, &mut None).unwrap();
+        let entities = vec![("a/1".into(), Default::default())];
+        let reply = Reply::Scan { position, entities, more: true, partial: false };
+        let first =
+            CallResponse { reply, bookmark: Bookmark::at(ClusterId(1), position), stamp: None };
+        let (mut second, _) = ask(ScanCursor::token_after(Some(ask(None).1), &first));
+        assert_eq!(second.at_mut().copied(), Some(At::Exactly(position)));
     }
 }

@@ -15,6 +15,7 @@ from ._core import (
     Core,
     answered,
     broken,
+    listed,
     page_fields,
     search_fields,
 )
@@ -306,8 +307,10 @@ class Attempt(BaseAttempt):
         self, entities: str | Iterable[str], attributes: str | Iterable[str] | None = None
     ) -> Snapshot:
         """A write to any attribute read is a conflict, so name only those that matter."""
+        # Listing them may wait for another thread's read.
+        keys, names = listed(entities), None if attributes is None else listed(attributes)
         with self._lock:
-            return self._client._run(self._read(entities, attributes))
+            return self._client._run(self._read(keys, names))
 
     def search(self, where: Where | None = None, text: str = "") -> list[str]:
         """The keys of all the entities that have one value of one attribute, in order.

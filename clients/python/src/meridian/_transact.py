@@ -397,6 +397,9 @@ class BaseAttempt:
         try:
             outcome = yield from self._deliver(prepared)
         except (Invalid, Denied):
+            # A proxy may have repeated it, and a check would take its own commit for a conflict.
+            if not prepared._is_direct:
+                raise
             # A pending value may be why, or a stale one.
             if own and (self._conditions or self._writes) and (yield from self._confirm()) is None:
                 return None

@@ -5,8 +5,8 @@ use std::collections::BTreeSet;
 use meridian_model::api::{Ack, Call, CallRequest, Error, IdempotencyKey, PageToken, PlainWrite};
 use meridian_model::query::{KeyFilter, Search};
 use meridian_model::{
-    Bookmark, Buckets, Changes, Key, Position, RequestId, ScanCursor, Selection, Transaction,
-    limits,
+    Bookmark, Buckets, Changes, Key, Position, RequestId, ScanCursor, ScanQuestion, Selection,
+    Transaction, limits,
 };
 use serde::Deserialize;
 
@@ -47,15 +47,23 @@ impl Endpoint {
         ("/v1/stamp", Self::Stamp),
     ];
 
+    /// A scan also gives its question, for the answer's page token.
+    pub fn parse_paged(self, body: &[u8]) -> Result<(CallRequest, Option<ScanQuestion>), Error> {
+        match self {
+            Self::Scan => scan(parse(or_empty(body))?).map(|(request, it)| (request, Some(it))),
+            _ => Ok((self.parse(body)?, None)),
+        }
+    }
+
     pub fn parse(self, body: &[u8]) -> Result<CallRequest, Error> {
-        let or_empty = if body.is_empty() { b"{}" } else { body };
+        let or_empty = or_empty(body);
         match self {
             Self::Write => write(parse(body)?),
             Self::Writes => writes(parse(body)?),
             Self::Transact => transact(parse(body)?),
             Self::Read => read(parse(body)?),
             Self::Search => search(parse(body)?),
-            Self::Scan => scan(parse(or_empty)?),
+            Self::Scan => Ok(scan(parse(or_empty)?)?.0),
             Self::History => history(parse(body)?),
             Self::Verify => {
                 let VerifyBody { resume, bookmark, timeout_ms } = parse(or_empty)?;
@@ -291,13 +299,18 @@ body!(ScanBody {
     latest: Option<bool>,
 });
 
-fn scan(body: ScanBody) -> Result<CallRequest, Error> {
+fn or_empty(body: &[u8]) -> &[u8] {
+    if body.is_empty() { b"{}" } else { body }
+}
+
+fn scan(body: ScanBody) -> Result<(CallRequest, ScanQuestion), Error> {
     let at = snapshot(body.at, body.at_time.as_deref(), body.at_least, body.latest == Some(true))?;
     let (prefix, limit) =
         (body.prefix.unwrap_or_default(), body.limit.unwrap_or(limits::DEFAULT_PAGE));
     let mut bookmark = parse_bookmark(body.bookmark)?;
-    let call = ScanCursor::call(prefix, limit, body.page.map(PageToken), at, &mut bookmark)?;
-    Ok(CallRequest { bookmark, ..request(call, None, body.timeout_ms)? })
+    let (call, question) =
+        ScanCursor::call(prefix, limit, body.page.map(PageToken), at, &mut bookmark)?;
+    Ok((CallRequest { bookmark, ..request(call, None, body.timeout_ms)? }, question))
 }
 
 body!(HistoryBody {

@@ -1,8 +1,9 @@
 //! Writes answers, errors and a watch's events.
 
-use meridian_model::api::{Call, CallResponse, Code, CopyDigest, Error, Reply};
+use meridian_model::api::{CallResponse, Code, CopyDigest, Error, Reply};
 use meridian_model::{
-    Changes, Cluster, Conflict, Decline, Field, Outcome, Position, ScanCursor, Value, ValueRef,
+    Changes, Cluster, Conflict, Decline, Field, Outcome, Position, ScanCursor, ScanQuestion, Value,
+    ValueRef,
 };
 use serde::ser::SerializeMap;
 use serde::{Serialize, Serializer};
@@ -51,9 +52,9 @@ pub fn response(response: &CallResponse, cluster: &Cluster) -> Json {
 }
 
 /// An answer that serializes straight to its output, with no tree between. That of a scan comes
-/// with its call, for the page token.
+/// with its question, for the page token.
 #[derive(Clone, Copy)]
-pub struct ResponseBody<'a>(pub &'a CallResponse, pub &'a Cluster, pub Option<&'a Call>);
+pub struct ResponseBody<'a>(pub &'a CallResponse, pub &'a Cluster, pub Option<ScanQuestion>);
 
 impl Serialize for ResponseBody<'_> {
     fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {

@@ -13,7 +13,7 @@ use anyhow::{Context as _, Result};
 use indicatif::{ProgressBar, ProgressStyle};
 use meridian_api::{json, verify};
 use meridian_client::{Client, Config, Error};
-use meridian_model::api::{Call, CallResponse, Code, IdempotencyKey, Reply};
+use meridian_model::api::{CallResponse, Code, IdempotencyKey, Reply};
 use meridian_model::{Bookmark, Cluster, Outcome, Region, RequestId, limits};
 
 use self::repeats::Origin;
@@ -100,7 +100,7 @@ pub(crate) async fn run(context: &GlobalArgs, command: CallCommand) -> Result<Ex
         CallCommand::Read(read) => cli.client.call(read.call()).await,
         CallCommand::Search(search) => search.run(&cli.client).await,
         CallCommand::Scan(scan) => match scan.run(&cli.client).await {
-            Ok((response, call)) => return Ok(cli.answer(&response, Some(&call))),
+            Ok((response, question)) => return Ok(cli.answer(&response, Some(question))),
             Err(error) => Err(error),
         },
         CallCommand::History(history) => history.run(&cli.client).await,
@@ -140,7 +140,7 @@ impl<'a> CliClient<'a> {
         self.client.verify_with_progress(|percent| bar.set_position(percent.into())).await
     }
 
-    fn answer(&self, response: &CallResponse, scan: Option<&Call>) -> Exit {
+    fn answer(&self, response: &CallResponse, scan: Option<meridian_model::ScanQuestion>) -> Exit {
         let _ = if self.context.json {
             crate::output::json_line(&json::ResponseBody(response, &self.cluster, scan))
         } else {

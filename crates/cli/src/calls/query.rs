@@ -3,7 +3,9 @@
 use meridian_client::{Client, Error, Page, Pages};
 use meridian_model::api::{At, Call, CallResponse, PageToken, Reply};
 use meridian_model::query::{EntityState, Filter, Search, Sort};
-use meridian_model::{Date, Key, Name, Position, ScanCursor, Selection, Value, limits};
+use meridian_model::{
+    Date, Key, Name, Position, ScanCursor, ScanQuestion, Selection, Value, limits,
+};
 
 use super::ConnectionArgs;
 use super::syntax::{self, SearchTermArg};
@@ -184,25 +186,25 @@ pub(crate) struct ScanArgs {
 }
 
 impl ScanArgs {
-    /// Also gives its last call.
-    pub(super) async fn run(self, client: &Client) -> Result<(CallResponse, Call), Error> {
+    /// Also gives its question.
+    pub(super) async fn run(self, client: &Client) -> Result<(CallResponse, ScanQuestion), Error> {
         let (prefix, at) =
             (self.prefix.unwrap_or_default(), self.snapshot.choice(&self.connection));
         let (mut page, mut all) = (self.paging.page.map(PageToken), Vec::new());
         loop {
             let mut bookmark = client.bookmark();
-            let call =
+            let (call, question) =
                 ScanCursor::call(prefix.clone(), self.paging.limit, page, at, &mut bookmark)?;
-            let mut prepared = client.prepare(call.clone()).with_bookmark(bookmark);
+            let mut prepared = client.prepare(call).with_bookmark(bookmark);
             let mut response = client.send(&mut prepared).await?;
-            page = ScanCursor::token_after(Some(&call), &response).filter(|_| self.paging.all);
+            page = ScanCursor::token_after(Some(question), &response).filter(|_| self.paging.all);
             let Reply::Scan { entities, .. } = &mut response.reply else {
-                return Ok((response, call));
+                return Ok((response, question));
             };
             all.append(entities);
             if page.is_none() {
                 *entities = joined(all);
-                return Ok((response, call));
+                return Ok((response, question));
             }
         }
     }

@@ -1,14 +1,19 @@
 //! Answers as text, for people.
 
 use meridian_api::{json, verify};
-use meridian_model::api::{Call, CallResponse, CopyDigest, PageToken, Reply};
+use meridian_model::api::{CallResponse, CopyDigest, PageToken, Reply};
 use meridian_model::query::Digest;
 use meridian_model::query::{Change, ChangeEvent, EntityState};
 use meridian_model::{
-    Cluster, Conflict, Date, Decline, Key, Outcome, Position, ScanCursor, Value, Write,
+    Cluster, Conflict, Date, Decline, Key, Outcome, Position, ScanCursor, ScanQuestion, Value,
+    Write,
 };
 
-pub(super) fn response(response: &CallResponse, cluster: &Cluster, scan: Option<&Call>) -> String {
+pub(super) fn response(
+    response: &CallResponse,
+    cluster: &Cluster,
+    scan: Option<ScanQuestion>,
+) -> String {
     let lines = match &response.reply {
         Reply::Write { position: Some(position) } => vec![format!("written at {position}")],
         Reply::Write { position: None } => {
