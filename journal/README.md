@@ -51,6 +51,7 @@ Triples are east / central / west, in ms. The least that physics allows a commit
 - [window-weight](window-weight.md): a conflict window that keeps its ten seconds at the peak.
 - [unpack-once](unpack-once.md): a batch is unpacked once, and its format stays.
 - [live-views](live-views.md): a whole read passes over removed attributes.
+- [second-edition](second-edition.md): which fixes need new formats, and how 0.2.0 was recorded.
 - [confirmed-configuration](confirmed-configuration.md): how nodes and commands know that theirs is the log's.
 - [live-change](live-change.md): where the configuration is decided, and how roles move.
 - [backup-and-restore](backup-and-restore.md), [former-log](former-log.md), [retention](retention.md), [import-and-export](import-and-export.md), [two-readings](two-readings.md): a user's own data.

@@ -19,3 +19,5 @@ The dedup tables have exactly the names that are needed. But they are in the cer
 
 ## Cost
 It takes edition 2. A name that counted its writes and its transactions apart must go on from the higher of the two.
+
+A secured cluster's names begin with their holder's, so an unsecured cluster that is restored from it does not recognise them. That has no test yet.

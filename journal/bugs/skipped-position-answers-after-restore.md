@@ -14,3 +14,6 @@ A mark on a floor says nothing of the tick below.
 
 ## Cost
 Nothing.
+
+## Not fixed yet
+The one position just before a restore's entry is still answered in later generations.
