@@ -12,7 +12,11 @@ use crate::{FuzzTarget, seal};
 
 pub(crate) const JSON: FuzzTarget = FuzzTarget {
     name: "json",
-    seeds: || CALLS.iter().map(|(_, body)| body.as_bytes().to_vec()).collect(),
+    seeds: || {
+        // Otherwise the first input might make it, and be charged for its memory.
+        recording();
+        CALLS.iter().map(|(_, body)| body.as_bytes().to_vec()).collect()
+    },
     run: |input| {
         let requests = Endpoint::PATHS.iter().flat_map(|(_, endpoint)| endpoint.parse(input));
         requests.map(call).count() > 0
