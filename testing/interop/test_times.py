@@ -103,9 +103,10 @@ def test_a_clean_stop_saves_every_write_and_duckdb_reads_each_once(tmp_path: Pat
 def test_entries_from_before_times_were_kept_have_none_and_duckdb_reads_them_among_the_rest(
     tmp_path: Path,
 ) -> None:
-    copy = unpack("bare", tmp_path) / "bare/archive-0"
+    folder = unpack("bare", tmp_path / "953ad49e")
+    copy = folder / "bare/archive-0"
     [(key,)] = documented_view(copy).execute("SELECT mode(entity) FROM writes").fetchall()
-    with Site(BINARY, tmp_path) as site:
+    with Site(BINARY, folder) as site:
         site.start()
         site.until_healthy()
         site.ask("transact", writes=[{"entity": key, "set": {"note": "dated"}}])
