@@ -137,6 +137,8 @@ fn layout(args: &DemoArgs) -> Result<ClusterFile> {
         layout = ClusterFile { id, stripes, shards, ..layout };
         for (node, before) in layout.nodes.iter_mut().zip(before.nodes()) {
             node.api.clone_from(&before.api);
+            node.peer.clone_from(&before.peer);
+            node.via.clone_from(&before.via);
             node.roles.clone_from(&before.roles);
         }
     }

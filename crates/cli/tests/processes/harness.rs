@@ -7,6 +7,7 @@ use std::time::{Duration, Instant};
 
 use meridian_admin::{ClusterStatus, POLL, http, wait_for};
 pub(crate) use meridian_lab::local::REGIONS;
+use meridian_lab::local::{FEWEST_NODES, LocalLayout, Port};
 use meridian_model::{Cluster, Stamp};
 use meridian_protocol::Trouble;
 use rustix::process::Signal;
@@ -52,6 +53,8 @@ pub(crate) struct DemoProcess {
     pub(crate) process: RunningCommand,
     pub(crate) cluster: Arc<Cluster>,
     pub(crate) root: TempDir,
+    /// Empty unless it is [resumable](Self::resumable).
+    pub(crate) ports: Vec<Port>,
 }
 
 impl DemoProcess {
@@ -62,7 +65,27 @@ impl DemoProcess {
     pub(crate) fn with(arguments: &str) -> Self {
         let root = tempfile::tempdir().unwrap();
         let (process, cluster) = Self::launch(root.path(), arguments);
-        Self { process, cluster, root }
+        Self { process, cluster, root, ports: Vec::new() }
+    }
+
+    /// The test holds this demo's ports, so that no other test is given one while it is stopped.
+    pub(crate) fn resumable() -> Self {
+        let (root, mut ports) = (tempfile::tempdir().unwrap(), Vec::new());
+        let layout =
+            LocalLayout { fewest_stripes: 2, ..LocalLayout::light(&REGIONS, FEWEST_NODES) };
+        let mut file = layout.plan().unwrap();
+        for node in &mut file.nodes {
+            let held = [(); 3].map(|()| Port::reserve("").unwrap());
+            let [api, peer, via] = held.each_ref().map(|port| port.address.to_string());
+            (node.api, node.peer) = (api, peer);
+            node.via = REGIONS.iter().map(|from| (from.to_string(), via.clone())).collect();
+            ports.extend(held);
+        }
+        let dir = root.path().join("meridian-demo");
+        std::fs::create_dir(&dir).unwrap();
+        std::fs::write(dir.join("cluster.toml"), Cluster::new(file).unwrap().to_toml()).unwrap();
+        let (process, cluster) = Self::launch(root.path(), "");
+        Self { process, cluster, root, ports }
     }
 
     /// Every node runs under a library that is compiled from this C, and is told of these paths.
@@ -77,10 +100,12 @@ impl DemoProcess {
         let mut command = meridian(&path, "demo --json");
         command.env("LD_PRELOAD", path.join("shim.so")).envs(paths(&path));
         let (process, _) = RunningCommand::when_ready(command);
-        Self { process, cluster: read_cluster(&path.join("meridian-demo/cluster.toml")), root }
+        let cluster = read_cluster(&path.join("meridian-demo/cluster.toml"));
+        Self { process, cluster, root, ports: Vec::new() }
     }
 
     pub(crate) fn resume(&mut self) {
+        assert!(!self.ports.is_empty(), "only a resumable demo is sure to get its ports back");
         (self.process, self.cluster) = Self::launch(self.root.path(), "");
     }
 
@@ -144,6 +169,16 @@ impl DemoProcess {
         }
         lines
     }
+}
+
+#[cfg(target_os = "linux")]
+#[test]
+fn a_resumable_demo_uses_only_ports_that_the_test_holds() {
+    let demo = DemoProcess::resumable();
+    let held = BTreeSet::from_iter(demo.ports.iter().map(|port| port.address.to_string()));
+    let nodes = demo.cluster.nodes().iter();
+    let used = nodes.flat_map(|node| node.via.values().chain([&node.api, &node.peer]));
+    assert_eq!(BTreeSet::from_iter(used.cloned()), held);
 }
 
 impl Drop for DemoProcess {

@@ -61,6 +61,7 @@ fn repairing_soon(arguments: &str) -> DemoProcess {
         process,
         cluster: read_cluster(&root.path().join("meridian-demo/cluster.toml")),
         root,
+        ports: Vec::new(),
     }
 }
 
@@ -79,7 +80,7 @@ fn has_role_folders(demo: &DemoProcess, name: &str) -> bool {
 
 #[tokio::test(flavor = "multi_thread")]
 async fn a_machine_joins_takes_a_share_and_lets_another_go() {
-    let mut demo = DemoProcess::start();
+    let mut demo = DemoProcess::resumable();
     let (dir, load) = (demo.root.path().to_owned(), Load::on(demo.gateway("east-2")));
     let ((machine, _ports), seed) = (free_machine(), demo.gateway("west-1").0);
     let join = format!("start --join {seed} --node east-4 --dir meridian-demo/east-4");
