@@ -28,7 +28,7 @@ Only the last option was built.
 | **Derive the doubtful spans from the folds** | Each fold already had both the hubs' date and the running maximum. No fold changes, and every hub finds the same spans. |
 
 [The rule](../crates/log/src/doubtful_times.rs) must tell which of two dates was wrong, since a clock that boots in 1970 must not put all history in doubt.
-A date that goes back into a leap takes that leap back. One that catches up in a leap of about its lag was slow, and only the time that it skipped is given up. One that runs on until it has caught up was right.
+A date that goes back into a leap, or [by about its length](bugs/lasting-fast-date-is-not-doubted.md), takes that leap back. One that catches up in a leap of about its lag was slow, and only the time that it skipped is given up. One that runs on until it has caught up was right.
 An outage [looks like such a leap](bugs/outage-forgets-misdated-times.md), so if the two dates were within ten minutes, both spans are given up.
 
 An error of under 5 s is not noticed. Nor can anything notice a clock that is wrong and never contradicted: entries' times are then off by its error.

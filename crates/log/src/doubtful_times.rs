@@ -5,12 +5,14 @@
 //! merged meanwhile have times that are not theirs, so a read at such a time would miss some, or see
 //! some too soon.
 //!
+//! A step back shows that the date was ahead until then, or is slow from then on. So it is paired with
+//! a leap of about its length, before it or after it, and the times between the two are given up.
+//!
 //! Each fold has both the hubs' date and its entries' time, so every hub finds the same spans.
 
 use std::time::Duration;
 
-use meridian_model::{Date, LogTime};
-use meridian_protocol::DateSpan;
+use meridian_model::{Date, DateSpan, DateSpans, LogTime};
 use meridian_protocol::records::{Fold, FoldDates};
 use serde::{Deserialize, Serialize};
 
@@ -18,25 +20,60 @@ use serde::{Deserialize, Serialize};
 const STEP: Duration = Duration::from_secs(5);
 /// A leap that is longer than this is in doubt for this long, in case it is taken back.
 const PROBATION: Duration = Duration::from_secs(60);
-/// If a leap is taken back any later, the step back may be what is wrong. So no more than this of
-/// the time that followed the leap is given up with it.
-const BRIEF: Duration = Duration::from_secs(60 * 60);
+/// How much is given up before a step back, where it is not plain since when the date was ahead.
+const LOOK_BACK: Duration = Duration::from_secs(24 * 60 * 60);
 /// Times that were no further ahead than this are given up even if the date may only have been slow.
 /// It is less than any two time zones differ by.
 const SLIGHT: Duration = Duration::from_secs(10 * 60);
-/// Beyond this many, the two spans that are closest become one.
-const MOST_SPANS: usize = 32;
+/// A date that gains more than this has been set, as after a boot in 1970.
+const LONGEST_OUTAGE: Duration = Duration::from_secs(2 * 365 * 24 * 60 * 60);
+/// Beyond this many, the leap that is shortest for its age is forgotten.
+const MOST_LEAPS: usize = 32;
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct DoubtfulTimes {
-    /// In order, and apart. They are in doubt for ever.
-    misdated: Vec<DateSpan>,
-    /// Those that are longer than the time since, so each is longer than all the later ones together.
+    /// They are in doubt for ever.
+    misdated: DateSpans,
+    /// Those that have not been taken back, oldest first.
     leaps: Vec<DateSpan>,
-    /// When times began to stand still, if they do.
-    still_since: Option<LogTime>,
+    /// The last step back that no leap has explained. The date may have been slow ever since.
+    setback: Option<DateSpan>,
+    still: Option<Standstill>,
     /// Of the last fold.
-    last: Option<(LogTime, FoldDates)>,
+    last: Option<FoldDates>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+struct Standstill {
+    since: LogTime,
+    /// From when times have stood still, by the present date, up to where they stand.
+    lead: DateSpan,
+    /// Since when they have been ahead, and by how much, as far as that is known.
+    cause: Option<(Date, Duration)>,
+}
+
+impl Standstill {
+    fn is_explained(self) -> bool {
+        let lead = self.lead.length();
+        self.cause.is_some_and(|(_, known)| lead <= known || is_about(lead, known))
+    }
+
+    /// Its lead, and this much before.
+    fn widened(self, by: Duration) -> DateSpan {
+        let after = Date::ZERO + (self.lead.after - Date::ZERO).saturating_sub(by);
+        DateSpan { after, ..self.lead }
+    }
+
+    /// The times that are wrong if the present date is right.
+    fn doubted(self) -> DateSpan {
+        let span = self.widened(if self.is_explained() { STEP } else { STEP + LOOK_BACK });
+        DateSpan { after: self.cause.map_or(span.after, |it| it.0.min(span.after)), ..span }
+    }
+}
+
+/// A step is measured only between two folds, and may come with a restart.
+fn is_about(step: Duration, other: Duration) -> bool {
+    step.abs_diff(other) <= STEP / 2 + other / 8
 }
 
 impl DoubtfulTimes {
@@ -49,62 +86,102 @@ impl DoubtfulTimes {
 
     /// Call it for each committed fold.
     pub(crate) fn note(&mut self, fold: &Fold) {
-        let (time, Some(dates)) = (fold.time, fold.dates.0) else { return };
-        let FoldDates { proposed, merged, .. } = dates;
-        let after = self.last.map_or(merged, |(_, last)| last.merged);
-        let leap = (proposed - after > STEP).then_some(DateSpan { after, before: proposed });
-        if merged - proposed > STEP {
-            self.still_since.get_or_insert(time);
-            let is_taken_back = |it: &DateSpan| it.after <= proposed + STEP && proposed < it.before;
-            if let Some(nth) = self.leaps.iter().position(is_taken_back) {
-                let wrong = self.leaps.split_off(nth);
-                let before = merged.min(wrong[wrong.len() - 1].before + BRIEF);
-                self.give_up(DateSpan { after: wrong[0].after, before });
-            }
-        } else if let Some(standstill) = self.standstill() {
-            // A date that runs on until it has caught up was right, and the times were ahead. One that
-            // leaps by about their lead was slow, unless that was an outage.
-            let gain = self.last.map_or(Duration::ZERO, |(_, last)| proposed - last.proposed);
-            let lead = standstill.before - standstill.after;
-            if !(lead / 2..lead * 2).contains(&gain) || lead <= SLIGHT {
-                self.give_up(standstill);
-            }
-            if gain > STEP && after < proposed {
-                self.give_up(DateSpan { after, before: proposed });
-            }
-            self.still_since = None;
+        let Some(dates @ FoldDates { proposed, merged, .. }) = fold.dates.0 else { return };
+        let last = self.last.replace(dates);
+        // Once times stand still, they do until the date has caught up altogether.
+        if merged - proposed > STEP || (self.still.is_some() && proposed < merged) {
+            return self.stand_still(fold.time, dates, last);
         }
-        self.leaps.retain(|it| proposed - it.before < it.before - it.after);
-        self.leaps.extend(leap);
-        self.last = Some((time, dates));
+        let Some(last) = last else { return };
+        let after = self.still.take().map_or(last.merged, |it| self.catch_up(it, last, proposed));
+        if proposed - after > STEP {
+            self.leap(DateSpan { after, before: proposed });
+        }
     }
 
-    /// While times stand still: from when they have, by the present date, up to where they stand.
+    fn stand_still(&mut self, time: LogTime, dates: FoldDates, last: Option<FoldDates>) {
+        let (since, cause) = self.still.map_or((time, None), |it| (it.since, it.cause));
+        let after = Date::ZERO + (dates.proposed - Date::ZERO).saturating_sub(time - since);
+        let mut still = Standstill { since, lead: DateSpan { after, before: dates.merged }, cause };
+        let has_stepped = |last: FoldDates| last.proposed - dates.proposed > STEP;
+        let ahead_since = match last.filter(|last| last.merged == dates.merged) {
+            // A restore has moved the time on, and brings the doubts about its own history.
+            None => Some(after),
+            Some(last) if !still.is_explained() && (self.still.is_none() || has_stepped(last)) => {
+                self.take_back_leap(still)
+            }
+            Some(_) => None,
+        };
+        if let Some(date) = ahead_since {
+            still.cause = Some((cause.map_or(date, |it| it.0.min(date)), still.lead.length()));
+        }
+        self.still = Some(still);
+    }
+
+    /// Returns where the leap began that a step back undoes, if any fits. Of the recent ones that do,
+    /// it is the first, since the others may have been outages.
+    fn take_back_leap(&mut self, still: Standstill) -> Option<Date> {
+        let (lead, recent) = (still.lead, still.widened(LOOK_BACK));
+        let is_reentered = |it: &DateSpan| {
+            let is_fresh = lead.before - it.before < it.length();
+            is_fresh && it.after <= lead.after + STEP && lead.after < it.before
+        };
+        let fits = |it: &DateSpan| is_reentered(it) || is_about(it.length(), lead.length());
+        let first_recent = self.leaps.iter().position(|it| fits(it) && it.before > recent.after);
+        let leap = self.leaps.remove(first_recent.or(self.leaps.iter().rposition(fits))?);
+        // If the date now leaps again, that may be an outage. So this much is not left to depend on it.
+        let since = DateSpan { after: leap.after.max(recent.after), ..lead };
+        self.misdated.insert(if lead.length() < LONGEST_OUTAGE { since } else { leap });
+        Some(leap.after)
+    }
+
+    /// Ends a standstill. Returns the date from which a leap to `now` could be taken back.
+    fn catch_up(&mut self, still: Standstill, last: FoldDates, now: Date) -> Date {
+        // A date that runs on until it has caught up was right, and the times were ahead. One that
+        // leaps by about their lead was slow, unless that was an outage.
+        let (gain, lead) = (now - last.proposed, still.lead.length());
+        if !is_about(gain, lead) {
+            self.misdated.insert(still.doubted());
+            if !still.is_explained() {
+                self.setback = Some(still.lead);
+            }
+        } else if lead <= SLIGHT {
+            self.misdated.insert(still.widened(STEP));
+        }
+        if gain > STEP && last.merged < now {
+            self.misdated.insert(DateSpan { after: last.merged, before: now });
+        }
+        if still.is_explained() && lead < LONGEST_OUTAGE { last.proposed } else { last.merged }
+    }
+
+    fn leap(&mut self, leap: DateSpan) {
+        if let Some(slow) = self.setback.filter(|it| is_about(leap.length(), it.length())) {
+            self.misdated.insert(DateSpan { after: slow.after, ..leap });
+            // This leap may be an outage, with the correction yet to come.
+            self.setback.take_if(|it| leap.after - it.before > LOOK_BACK);
+        }
+        if self.leaps.len() >= MOST_LEAPS {
+            let age_in_lengths = |nth: &usize| {
+                let old = self.leaps[*nth];
+                (leap.after - old.before).as_micros() / old.length().as_millis().max(1)
+            };
+            self.leaps.remove((0..self.leaps.len()).max_by_key(age_in_lengths).unwrap_or_default());
+        }
+        self.leaps.push(leap);
+    }
+
+    /// While times stand still: from when they may have been ahead, up to where they stand.
     pub fn standstill(&self) -> Option<DateSpan> {
-        let ((time, dates), since) = self.last.zip(self.still_since)?;
-        let after = Date::ZERO + (dates.proposed - Date::ZERO).saturating_sub(time - since + STEP);
-        Some(DateSpan { after, before: dates.merged })
+        self.still.map(Standstill::doubted)
     }
 
     /// No read may be answered at a time in any of these.
     pub fn spans(&self) -> Vec<DateSpan> {
-        let now = self.last.map_or(Date::ZERO, |(_, dates)| dates.merged);
+        let now = self.last.map_or(Date::ZERO, |dates| dates.merged);
         let is_on_probation =
-            |it: &&DateSpan| it.before - it.after > PROBATION && now - it.before < PROBATION;
-        let leaps = self.leaps.iter().filter(is_on_probation);
-        self.misdated.iter().chain(leaps).copied().chain(self.standstill()).collect()
-    }
-
-    fn give_up(&mut self, span: DateSpan) {
-        let spans = &mut self.misdated;
-        spans.insert(spans.partition_point(|it| it.after < span.after), span);
-        while let Some(nth) =
-            (1..spans.len()).min_by_key(|it| spans[*it].after - spans[it - 1].before)
-            && (spans.len() > MOST_SPANS || spans[nth].after <= spans[nth - 1].before)
-        {
-            let later = spans.remove(nth);
-            spans[nth - 1].before = spans[nth - 1].before.max(later.before);
-        }
+            |it: &DateSpan| it.length() > PROBATION && now - it.before < PROBATION;
+        let leaps = self.leaps.iter().copied().filter(is_on_probation);
+        self.misdated.iter().chain(leaps).chain(self.standstill()).collect()
     }
 }
 
@@ -114,6 +191,7 @@ mod tests {
 
     use super::*;
 
+    const WEEK: u64 = 7 * 24 * 3_600;
     const YEAR: u64 = 365 * 24 * 3_600;
 
     /// The spans that are left by a fold every second, with these dates in seconds.
@@ -170,24 +248,65 @@ mod tests {
         assert_doubted(2_050, &spans([100..=110, 1_111..=3_000, 2_001..=2_100, 9_000..=9_100]));
     }
 
-    // Known issue: outage-forgets-misdated-times.
     #[test]
-    #[should_panic(expected = "is misdated")]
     fn so_do_those_that_were_far_ahead_by_the_length_of_the_outage() {
-        assert_doubted(2_050, &spans([100..=110, 1_111..=3_000, 2_001..=2_100, 3_100..=3_200]));
+        let spans = spans([100..=110, 1_111..=3_000, 2_001..=2_100, 3_100..=3_200]);
+        [500, 1_500, 2_050].into_iter().for_each(|time| assert_doubted(time, &spans));
+    }
+
+    #[test]
+    fn a_leap_is_in_doubt_however_late_it_is_taken_back() {
+        assert_eq!(spans([100..=110, 131..=165, 146..=200]), [[110, 165]]);
+        assert_eq!(spans([100..=110, 131..=WEEK, WEEK - 19..=WEEK + 9]), [[110, WEEK]]);
+    }
+
+    #[test]
+    fn a_later_outage_does_not_take_the_blame_for_a_leap() {
+        assert_doubted(120, &spans([100..=110, 131..=165, 186..=300, 281..=400]));
+        assert_doubted(120, &spans([100..=110, 131..=165, 290..=300, 281..=400]));
+    }
+
+    #[test]
+    fn a_leap_outlasts_many_shorter_outages() {
+        let outages = (0..200).map(|it| 5_000 + 100 * it..=5_090 + 100 * it);
+        let dates = [100..=1_399].into_iter().chain(outages).chain([21_391..=25_000]);
+        assert_eq!(spans(dates), [[1_399, 24_990]]);
+    }
+
+    #[test]
+    fn a_date_that_was_ahead_with_no_leap_puts_the_day_before_in_doubt() {
+        let spans = spans([WEEK..=2 * WEEK, 2 * WEEK - 19..=2 * WEEK + 9]);
+        assert_eq!(spans, [[2 * WEEK - 24 - LOOK_BACK.as_secs(), 2 * WEEK]]);
     }
 
     // Known issue: lasting-fast-date-is-not-doubted.
     #[test]
     #[should_panic(expected = "is misdated")]
-    fn a_leap_is_in_doubt_however_late_it_is_taken_back() {
-        assert_doubted(120, &spans([100..=110, 131..=165, 146..=200]));
+    fn a_log_that_was_founded_with_its_date_ahead_is_in_doubt_from_its_start() {
+        assert_doubted(WEEK + 9, &spans([WEEK..=2 * WEEK, 2 * WEEK - 19..=2 * WEEK + 9]));
+    }
+
+    #[test]
+    fn a_date_that_was_slow_for_longer_than_its_lag_is_in_doubt_until_it_was_set() {
+        assert_doubted(950, &spans([900..=910, 891..=1_000, 1_021..=1_030]));
+    }
+
+    #[test]
+    fn a_date_that_leaps_to_and_fro_puts_no_earlier_time_in_doubt() {
+        let spans = spans([100..=110, 911..=920, 121..=130, 931..=940, 141..=2_000]);
+        assert_eq!(spans, [[110, 940]]);
+    }
+
+    #[test]
+    fn a_date_that_wavers_as_it_catches_up_puts_no_earlier_time_in_doubt() {
+        assert_eq!(spans([100..=110, 131..=140, 121..=136, 134..=200]), [[110, 140]]);
     }
 
     #[test]
     fn spans_are_joined_and_never_dropped() {
-        let spans = spans((1..=100).flat_map(|it| [0..=0, 1_000 * it..=1_000 * it + 100]));
+        let set = |nth: u64| 57 * YEAR + 1_000 * nth;
+        let spans = spans((1..=100).flat_map(|it| [0..=0, set(it)..=set(it) + 100]));
         let is_covered = |it: u64| spans.iter().any(|span| (span[0]..span[1]).contains(&it));
-        assert!(spans.len() == MOST_SPANS && (2..=100).all(|it| is_covered(1_000 * it - 1)));
+        assert!(spans.len() == DateSpans::MOST && (2..=100).all(|it| is_covered(set(it) - 1)));
     }
 }

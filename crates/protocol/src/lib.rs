@@ -29,12 +29,12 @@ pub use fitness::{Advantage, Fitness, Obstacles};
 pub use flow::{CoresUsage, Demand, FlowMessage, RegionFlow, Subscription};
 pub use intervals::{PeerCounts, SendIntervals};
 pub use message::{
-    Agreement, AppendResult, CertifierProgress, ConflictProbe, CorrelationId, DateSpan,
-    DenialReason, Detour, DiskClaim, DiskPressure, Distance, ForkCheck, Heartbeat, LastWrite,
-    LeaderHint, Message, PeerPing, Premise, ProbeResults, QueryRequest, RaftEnvelope, Readiness,
-    RegionHealth, RegionMetadata, RelayHop, RelayedSeed, ReplicaState, ScreenRequest,
-    ScreenResponse, Seal, SeedMessage, StripeReport, Submission, SyncNotice, TailDigest,
-    TapeDemand, TapeMessage, TapeOffer, TimeCheck, WriteAck, WriteRun,
+    Agreement, AppendResult, CertifierProgress, ConflictProbe, CorrelationId, DenialReason, Detour,
+    DiskClaim, DiskPressure, Distance, ForkCheck, Heartbeat, LastWrite, LeaderHint, Message,
+    PeerPing, Premise, ProbeResults, QueryRequest, RaftEnvelope, Readiness, RegionHealth,
+    RegionMetadata, RelayHop, RelayedSeed, ReplicaState, ScreenRequest, ScreenResponse, Seal,
+    SeedMessage, StripeReport, Submission, SyncNotice, TailDigest, TapeDemand, TapeMessage,
+    TapeOffer, TimeCheck, WriteAck, WriteRun,
 };
 pub use outline::BatchOutline;
 pub use preemption::Preemption;

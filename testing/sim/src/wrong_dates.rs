@@ -138,6 +138,25 @@ fn misdated_times_are_still_refused_after_the_date_has_caught_up_and_a_restart()
     crate::measure(0, one_node(Edition::NEWEST), outlive_a_leap).unwrap();
 }
 
+#[test]
+fn a_date_that_was_ahead_for_longer_than_its_lead_is_doubted_from_its_leap_on() {
+    let story = async |sim: &Sim| {
+        sim.world().await_within("the date to catch up", Duration::from_secs(120));
+        let (position, before) = write(sim, Region(0), 1).await;
+        sim.sleep(HEARD).await;
+        set_dates(sim, &[Region(0)], FIRST_DATE + Duration::from_secs(20)).await;
+        write(sim, Region(0), 2).await;
+        let early = FIRST_DATE + sim.now();
+        sim.sleep(Duration::from_secs(35)).await;
+        set_dates(sim, &[Region(0)], FIRST_DATE).await;
+        let late = FIRST_DATE + sim.now();
+        sim.sleep(Duration::from_secs(25)).await;
+        assert_refused(sim, [early, late]).await;
+        assert_eq!(position_at(sim, Region(0), before).await, Some(position));
+    };
+    crate::measure(0, one_node(Edition::NEWEST), story).unwrap();
+}
+
 // Known issue: misdated-times-are-forgotten.
 #[test]
 #[should_panic(expected = "is misdated")]

@@ -10,14 +10,15 @@ use meridian_certifier::Certifier;
 use meridian_flow::Grant;
 use meridian_log::DoubtfulTimes;
 use meridian_model::{
-    Cluster, Date, Edition, HistoryLength, Instant, Outcome, Peer, Position, Region, Timeline,
+    Cluster, Date, DateSpan, Edition, HistoryLength, Instant, Outcome, Peer, Position, Region,
+    Timeline,
 };
 use meridian_protocol::flat::FlatVerdict;
 use meridian_protocol::records::Watermark;
 use meridian_protocol::timing::HEARTBEAT;
 use meridian_protocol::{
-    BootId, CertifierProgress, CorrelationId, DateSpan, DenialReason, Effect, Message,
-    RegionMetadata, SendIntervals, SendTo,
+    BootId, CertifierProgress, CorrelationId, DenialReason, Effect, Message, RegionMetadata,
+    SendIntervals, SendTo,
 };
 
 use super::verdict_stage::Certified;
