@@ -6,8 +6,13 @@ An independent attempt to break the fixes of import put the header in mid-file, 
 ## Cause
 Only a line that fills as many cells as the header is suspected of being a row.
 
-## Not fixed
-Counting empty cells too would refuse `Sorted by,id,,`, which is how a spreadsheet saves a title, and which must import with no options. Nor do types tell `Week,12,` from the row `a,1,`. Neither rule was built.
+## Fix
+A line above the header refuses the file if it would write a value below it: it has enough cells, a key, and something else. Types cannot tell `Week,12,` from the row `a,1,`, so the user must.
+
+Two such titles are how spreadsheets save them, and are still skipped with a note: lines that an empty row sets apart from the table, and one line that has the key's name, as `Sorted by,id,,` does. `sort` puts empty rows first, so it makes no such gap.
 
 ## Test
-`testing/interop/test_misread_files.py`, `test_rows_above_the_header_are_imported_or_refused`, is expected to fail.
+`testing/interop/test_misread_files.py`: `test_rows_above_the_header_are_refused` and `test_a_spreadsheets_title_needs_no_option`.
+
+## Cost
+A title such as `Week,12,`, with no empty row under it, needs `--header-line`.

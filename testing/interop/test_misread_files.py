@@ -119,14 +119,37 @@ def test_a_file_with_two_readings_is_refused(load: Importer, case: str) -> None:
     assert cause in load.said
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the joint passes for a bad row")
-def test_a_joined_header_that_shares_only_the_key_is_found(load: Importer) -> None:
-    assert load("id,from\na,OSLid,to\nb,BGO\n") == {}
+@pytest.mark.parametrize(
+    "joint", ["OSLid,to", "id,to", 'OSL"id","to"', '"OSL""id","to"', "OSL\ufeffID,to", "OSLto,id"]
+)
+def test_a_joined_header_that_shares_only_the_key_is_found(load: Importer, joint: str) -> None:
+    assert load(f"id,from\na,{joint}\nb,BGO\n") == {}
+    assert "line 2 seems to have another header" in load.said
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the rows pass for a title")
-def test_rows_above_the_header_are_imported_or_refused(load: Importer) -> None:
-    assert list(load("a,1,\nb,2,\nid,kg,note\nz,3,x\n")) in ([], ["a", "b", "z"])
+def test_a_row_that_only_resembles_a_joint_is_a_bad_row(load: Importer) -> None:
+    for row, *options in [("a,Oslo,Madrid",), ("a,Madrid,Spain", "--header-line=1")]:
+        assert (list(load(f"id,from\n{row}\nb,BGO\n", *options)), load.status) == (["b"], 1)
+
+
+@pytest.mark.parametrize(
+    "text",
+    [
+        "a,1,\nb,2,\nid,kg,note\nz,3,x\n",
+        "a,1,\nid,kg,note\n",
+        "1;a;\nkg;id;note\n3;z;x\n",
+        "a,1,\n\nid,kg,note\n\nz,3,x\n",
+        "a,id,\nb,id,\nid,lang,note\nz,en,x\n",
+    ],
+)
+def test_rows_above_the_header_are_refused(load: Importer, text: str) -> None:
+    assert (load(text), load.status) == ({}, 1)
+    assert "may be a row" in load.said
+
+
+def test_a_spreadsheets_title_needs_no_option(load: Importer) -> None:
+    for title in ["Loads,,", "Depot,Oslo,\nWeek,12,\n,,", "Week,12,\n,,\nLoads,,", ",Weight,"]:
+        assert load(f"{title}\nid,kg,note\na,1,\n") == {"a": {"kg": 1}}
 
 
 def test_an_option_chooses_the_reading(load: Importer) -> None:

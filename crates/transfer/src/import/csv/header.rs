@@ -80,6 +80,13 @@ impl Header {
                 options.no_key_among(&names(rival)?)
             );
         }
+        if let Some(row) = found.row_above(key) {
+            bail!(
+                "line {} may be a row, but the header is line {line}; put the header first, or to \
+                 skip what is above it, pass --header-line {line}",
+                row.line
+            );
+        }
         let dialect = Dialect { is_padded: is_padded(&text, found)?, ..found.dialect };
         let names = names(&record)?;
         let words = names.iter().map(|name| name.to_ascii_lowercase()).zip(0..);
@@ -112,17 +119,12 @@ impl Header {
     ) -> Result<Option<Doubt>> {
         let places = labels(record).enumerate();
         let places = Vec::from_iter(places.filter_map(|(at, it)| Some((at, self.column_of(it)?))));
-        if places.is_empty() {
+        let is_joint = self.may_be_joint(record);
+        if places.is_empty() && !is_joint {
             return Ok(None);
         }
         let shared = places.iter().unique_by(|it| it.1).count();
         let (has_several, has_all_but_one) = (shared > 1, shared + 1 >= self.record.width());
-        let ends_with_name = |cell: &[u8]| {
-            let starts = 1.max(cell.len().saturating_sub(limits::NAME_BYTES))..cell.len();
-            starts.into_iter().any(|start| self.column_of(&cell[start..]).is_some())
-        };
-        let is_joint = record.width() > self.names.len()
-            && (has_several || labels(record).any(ends_with_name));
         let stands_out =
             record.follows_gap || (columns.iter().any(Evidence::is_typed) && is_all_text(record));
         // A row may name columns, as a match's winner is `home`, so one sign is too few.
@@ -134,7 +136,20 @@ impl Header {
             "line {line} seems to have another header than line {first}; save each table as a file \
              of its own, or if it is a row, pass --header-line {first}"
         );
-        Ok((signs > 0).then_some(Doubt::HeaderNames))
+        Ok((is_joint || signs > 0).then_some(Doubt::HeaderNames))
+    }
+
+    /// Whether a record may be a row with no line break, and then a header with one of these names.
+    /// That header's first name would be the end of the row's last cell.
+    fn may_be_joint(&self, record: &Record) -> bool {
+        let has_name = |(at, cell): (usize, &[u8])| {
+            let cell = cell.strip_suffix(b"\"").unwrap_or(cell);
+            let last_start = if at + 1 < record.width() { cell.len() } else { 0 };
+            let mut starts = cell.len().saturating_sub(limits::NAME_BYTES)..=last_start;
+            starts.any(|start| self.column_of(&cell[start..]).is_some())
+        };
+        record.width() > self.names.len()
+            && labels(record).enumerate().skip(self.record.width().saturating_sub(1)).any(has_name)
     }
 
     /// The place of the column that a cell names, in any case.
@@ -225,6 +240,24 @@ impl Candidate<'_> {
             && as_wide.next().is_none()
             && !labels(first).any(|cell| cell.eq_ignore_ascii_case(key));
         (!is_title).then_some(first)
+    }
+
+    /// A record above that would write a value if it were below, and that no gap sets apart.
+    fn row_above(&self, key: &[u8]) -> Option<&Record> {
+        let key_place = place_of(key, self.record)?;
+        let is_double_spaced = self.next.is_some_and(|it| it.follows_gap);
+        let upwards = self.above.iter().chain([self.record]).rev().tuple_windows();
+        let adjoining = upwards.take_while(|(below, _)| is_double_spaced || !below.follows_gap);
+        let rows = adjoining.map(|(_, above)| above).filter(|it| {
+            it.cells.len() >= self.record.width()
+                && !is_blank(&it.cells[key_place])
+                && filled(it) > 1
+        });
+        match rows.exactly_one() {
+            // A spreadsheet saves the title `Sorted by,id` with as many cells as the table has.
+            Ok(only) => place_of(key, only).is_none().then_some(only),
+            Err(rows) => rows.last(),
+        }
     }
 }
 
