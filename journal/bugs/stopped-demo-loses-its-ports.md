@@ -13,4 +13,7 @@ The resumed demo could therefore bind it too, and took it for free. A demo whose
 **Test.** `a_resumable_demo_uses_only_ports_that_the_test_holds`, and `resume` refuses any other demo. We also ran the four tests in a network namespace, beside a program that kept listening on 900 new ports.
 Before, the two tests above failed, in one run of one. After, all four passed.
 
+**What is left.** The relay of a node that is added later has a port that the demo chooses, and that the test cannot hold. It is free for some tens of milliseconds during that one resume.
+Beside the same program, that failed one run of two. The suite takes about 20 of 7,000 ports a second, so we estimate one run in 5,000.
+
 **Cost.** None.
