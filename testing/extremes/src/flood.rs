@@ -8,11 +8,11 @@ use std::fmt;
 use std::ops::Range;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
-use std::time::Duration;
+use std::time::{Duration, UNIX_EPOCH};
 
 use anyhow::{Result, bail, ensure};
 use meridian_model::api::CallRequest;
-use meridian_model::{ClusterId, Position, durations, limits};
+use meridian_model::{ClusterId, Date, Position, durations, limits};
 use tokio::sync::Barrier;
 use tokio::task::JoinSet;
 use tokio::time::{Instant, sleep, timeout};
@@ -175,12 +175,14 @@ impl RequestSender {
         }
         let (head, grown, cluster) = (self.bystanders.head(), self.grown, self.cluster);
         let stamp = self.bystanders.stamp(self.gateway(plan, connection));
+        let date = Date::ZERO + UNIX_EPOCH.elapsed()?;
         let context = |nth| RequestContext {
             nth: if plan.is_alike { 0 } else { nth },
             head,
             stamp,
             grown,
             cluster,
+            date,
         };
         let requests = Vec::from_iter(numbers.map(|nth| plan.request(context(nth), timeout)));
         Ok(plan.protocol.encode(&requests)?.with_repeated_headers(plan.repeated_headers))

@@ -1,9 +1,11 @@
-//! The entities that requests are aimed at. All are grown by plain writes, which anyone may send.
+//! The entities that requests are aimed at. All are grown by calls that anyone may send.
 
 use std::time::Duration;
 
 use meridian_model::api::{Ack, Call};
-use meridian_model::{Changes, Key, Name, Value, limits};
+use meridian_model::{
+    Attributes, Changes, Edit, Key, Name, Transaction, Value, WriteIntent, WriteTarget, limits,
+};
 
 use crate::rng::{Filling, key, name};
 
@@ -23,6 +25,10 @@ pub(crate) enum Subject {
     Source,
     /// A page's worth with long keys, which one search finds. Each points at the next.
     Many,
+    /// A page's worth, with long values to sort by, and as many carriers as a search may name.
+    Ranked,
+    /// This many, with long keys, on one truck.
+    Loaded(usize),
     /// No entity: the log is old enough for its start to be read from the archive.
     Aged,
 }
@@ -39,8 +45,24 @@ pub(crate) const COMMON_WORD: &str = "common";
 /// Longer than a key-value store keeps its old versions.
 pub(crate) const AGE: Duration = Duration::from_secs(330);
 const HOT_WRITES: usize = 1_500;
+/// The attribute that [`Subject::Ranked`] is sorted by.
+pub(crate) const ORDERED: &str = "eta";
+/// The attribute that a transaction finds [`Subject::Loaded`] by.
+pub(crate) const TRUCK: &str = "truck";
+
+/// The demo's, and what the other searches need.
+pub(crate) fn attributes() -> Attributes {
+    let mut attributes = Attributes::freight();
+    attributes.indexed.extend([TRUCK.into()]);
+    attributes.ordered.extend([ORDERED.into()]);
+    attributes
+}
 
 impl Subject {
+    pub(crate) fn truck(self) -> Value {
+        format!("{self:?}").into()
+    }
+
     /// Of its `nth` entity, counting round if it has fewer.
     pub(crate) fn key(self, nth: usize) -> Key {
         match self {
@@ -51,6 +73,8 @@ impl Subject {
             Self::Large => key('L', nth % LARGE, 1),
             Self::Source | Self::Aged => key('S', 0, 1),
             Self::Many => key('M', nth % limits::PAGE as usize, limits::KEY_BYTES),
+            Self::Ranked => key('R', nth % limits::PAGE as usize, limits::KEY_BYTES),
+            Self::Loaded(count) => key('T', count * count + nth % count, limits::KEY_BYTES),
         }
     }
 
@@ -62,7 +86,8 @@ impl Subject {
             Self::Huge => LARGE + 5,
             Self::Large => LARGE,
             Self::Source => SOURCE_BYTES.len(),
-            Self::Many => limits::PAGE as usize,
+            Self::Many | Self::Ranked => limits::PAGE as usize,
+            Self::Loaded(count) => count,
             Self::Aged => 0,
         }
     }
@@ -84,6 +109,17 @@ impl Subject {
                 ("description".into(), Some(common_words(limits::SEARCH_TERMS).into())),
                 (POINTER.into(), Some(self.key(nth + 1).into())),
             ],
+            Self::Ranked => vec![
+                ("carrier".into(), Some(name(nth % limits::SEARCH_CHOICES, 1).into())),
+                (ORDERED.into(), Some(name(nth, limits::KEY_BYTES).into())),
+            ],
+            Self::Loaded(_) => {
+                let edits = vec![(TRUCK.into(), Edit::Set(self.truck()))];
+                let target = WriteTarget::Key(self.key(nth));
+                let writes = vec![WriteIntent { target, remove: false, edits }];
+                let transaction = Transaction { writes, ..Transaction::default() };
+                return Call::Transact { idempotency_key: None, transaction };
+            }
         };
         plain_write(self.key(nth), &changes)
     }

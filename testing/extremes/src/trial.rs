@@ -31,7 +31,7 @@ use crate::bystander::{self, Bystanders};
 use crate::flood::{OutcomeCounts, RequestSender};
 use crate::kinds::{self, Plan, RequestKind};
 use crate::monitor::ProcessMonitor;
-use crate::subjects::{AGE, Subject};
+use crate::subjects::{AGE, Subject, attributes};
 use crate::wire::GatewayEndpoint;
 
 const GAIN_BYTES: u64 = 256 << 20;
@@ -154,6 +154,7 @@ impl Trial {
 
     async fn start(&self, dir: &Path) -> Result<LocalCluster> {
         let mut layout = ClusterFile::example(new_cluster_id(), &REGIONS, 3, 2);
+        layout.attributes = attributes();
         layout.secure = self.security == Security::Tokens;
         layout.nodes.iter_mut().for_each(|node| node.cores = Some(self.cores));
         let options = LocalOptions::new(&self.binary, dir);

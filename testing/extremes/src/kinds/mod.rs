@@ -6,6 +6,7 @@
 
 mod connections;
 mod queries;
+mod searches;
 #[cfg(test)]
 mod tests;
 mod transactions;
@@ -15,12 +16,12 @@ use std::time::Duration;
 
 use meridian_model::api::{Call, CallRequest, IdempotencyKey};
 use meridian_model::{
-    Attributes, BlockNumber, Bookmark, ClusterId, Epoch, Key, KeyScope, Origin, Position, Region,
+    BlockNumber, Bookmark, ClusterId, Date, Epoch, Key, KeyScope, Origin, Position, Region,
     RequestId, SealedBlock, Stamp, cost, limits,
 };
 
 use crate::rng::{EdgeRng, PREFIX, name};
-use crate::subjects::Subject;
+use crate::subjects::{Subject, attributes};
 use crate::wire::{ANSWERED, HUNG_UP, RequestOutcome, Wire};
 
 /// How many are in progress at once in a flood: of requests that cost much, and that cost little.
@@ -91,6 +92,13 @@ pub(crate) const KINDS: &[RequestKind] = &[
     attack("huge-errors", connections::huge_errors),
     attack("repeated-headers", connections::repeated_headers),
     RequestKind { needs_tokens: true, ..attack("forged-tokens", connections::forged_tokens) },
+    RequestKind { shapes: 2, ..kind("filtered-searches", searches::filtered) },
+    RequestKind { shapes: 2, ..kind("pipelined-reads", transactions::pipelined) },
+    RequestKind { shapes: 2, ..kind("program-order", transactions::program_order) },
+    RequestKind { shapes: 2, ..kind("stamps", queries::stamps) },
+    attack("searches-with-values", searches::with_values),
+    attack("searching-transactions", searches::in_transactions),
+    attack("timed-reads", queries::timed),
 ];
 
 impl RequestKind {
@@ -126,7 +134,7 @@ fn barely_light(rng: &mut EdgeRng, kinds: &[fn(&mut EdgeRng) -> Plan]) -> Plan {
         let mut plan = rng.pick(kinds)(rng);
         let is_light = |count| match (plan.shape)(count, RequestContext::LAST) {
             Call::Write { entity, changes, .. } => {
-                cost::write(&Attributes::freight(), &entity, &changes) < cost::HEAVY_CHANGE
+                cost::write(&attributes(), &entity, &changes) < cost::HEAVY_CHANGE
             }
             // A token's prefixes are yet to be added.
             call => call.cost() + prefixes().concat().len() < cost::HEAVY_CHANGE,
@@ -150,6 +158,7 @@ pub(crate) struct RequestContext {
     /// The position at which the last subject was complete.
     pub grown: Position,
     pub cluster: ClusterId,
+    pub date: Date,
 }
 
 impl RequestContext {
@@ -160,6 +169,7 @@ impl RequestContext {
         stamp: None,
         grown: Position(1 << 32),
         cluster: ClusterId(1),
+        date: Date::ZERO,
     };
 }
 
@@ -323,13 +333,13 @@ pub(crate) fn prefixes() -> Vec<Key> {
 fn check(protocol: Wire, request: &CallRequest) -> anyhow::Result<()> {
     let validate = |mut call: Call| {
         match &mut call {
-            Call::Transact { transaction, .. } => {
+            Call::Transact { transaction, .. } if transaction.searches.is_empty() => {
                 transaction.key_scope = KeyScope::Prefixes(prefixes().into())
             }
             Call::Search { search, .. } => search.key_scope = KeyScope::Prefixes(prefixes().into()),
             _ => {}
         }
-        call.validate(&Attributes::freight())
+        call.validate(&attributes())
     };
     // The first is far cheaper, and turns down most.
     validate(request.call.clone())?;

@@ -1,5 +1,7 @@
 //! Reads, searches, histories, watches and `verify`.
 
+use std::time::Duration;
+
 use meridian_model::api::{At, Call};
 use meridian_model::query::{KeyFilter, Search};
 use meridian_model::{Buckets, Position, Selection, limits};
@@ -138,4 +140,22 @@ pub(super) fn verify(rng: &mut EdgeRng) -> Plan {
     let about = format!("verify, with {subject:?}");
     let plan = Plan::new(about, 1, |_, _| Call::Verify { resume: None });
     Plan { caller: Caller::Admin, ..plan.on(subject).alike() }
+}
+
+/// Calls at a time that has to be looked up, or that the log reaches just before their timeouts.
+pub(super) fn timed(rng: &mut EdgeRng) -> Plan {
+    let ahead = rng.pick(&[Duration::ZERO, limits::DEFAULT_TIMEOUT * 3 / 4]);
+    let (bytes, in_flight) =
+        rng.pick(&[(1, LIGHT), (1 << 15, LIGHT), (limits::VALUE_BYTES, HEAVY)]);
+    let about = format!("searches of {{}} bytes, at a time {ahead:?} ahead");
+    let plan = Plan::new(about, bytes, move |bytes, context| {
+        let at = At::Time(context.date + ahead);
+        Call::Search { search: by_status(bytes), limit: 1, page: None, at }
+    });
+    Plan { in_flight, ..plan }
+}
+
+/// The cheapest call, which any token may make.
+pub(super) fn stamps(_: &mut EdgeRng) -> Plan {
+    Plan { in_flight: LIGHT, ..Plan::new("stamps".into(), 1, |_, _| Call::Stamp).alike() }
 }

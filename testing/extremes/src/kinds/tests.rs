@@ -18,7 +18,7 @@ fn every_kind_arrives_valid_and_as_it_was_drawn() {
                 entities.retain(|(key, _)| seen.insert(key.clone()));
             }
             assert!(arrived == request, "{}: {plan}", kind.name);
-            assert_eq!(arrived.call.validate(&Attributes::freight()), Ok(()));
+            assert_eq!(arrived.call.validate(&attributes()), Ok(()));
         }
     }
 }

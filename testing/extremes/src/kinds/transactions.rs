@@ -1,6 +1,6 @@
 //! Transactions. Each of their three lists is drawn apart, so that any may meet any other.
 
-use meridian_model::api::Call;
+use meridian_model::api::{At, Call};
 use meridian_model::{
     Condition, Edit, Field, Name, Position, Read, Selection, Test, Transaction, Value, WriteIntent,
     WriteTarget, limits,
@@ -44,7 +44,10 @@ fn plan(parts: Vec<Part>, rng: &mut EdgeRng) -> Plan {
     Plan { subjects, is_alike, ..plan }
 }
 
-fn intent(target: WriteTarget, edits: impl Iterator<Item = (Name, Edit)>) -> WriteIntent {
+pub(super) fn intent(
+    target: WriteTarget,
+    edits: impl Iterator<Item = (Name, Edit)>,
+) -> WriteIntent {
     WriteIntent { target, remove: false, edits: edits.collect() }
 }
 
@@ -278,4 +281,44 @@ pub(super) fn any(rng: &mut EdgeRng) -> Plan {
         parts.push(tests(rng));
     }
     plan(parts, rng)
+}
+
+/// Small transactions that fight over the fields of one entity, and as many reads of it that wait
+/// for their turns and never use them.
+pub(super) fn pipelined(rng: &mut EdgeRng) -> Plan {
+    let (fields, bytes) = (rng.up_to(512), rng.pick(&[1, 1 << 14]));
+    let about = format!(
+        "a fight over {fields} fields of {bytes} bytes, and pipelined reads of {{}} entities"
+    );
+    let plan = Plan::new(about, rng.up_to(limits::ENTITIES), move |count, context| {
+        if context.nth % 2 == 0 {
+            let names = Selection::Only((0..fields).map(|at| name(at, 1)).collect());
+            let entities = (0..count).map(|nth| (key('p', nth, 1), names.clone())).collect();
+            return Call::PipelinedRead { entities, at: At::Recent };
+        }
+        let (entity, field) = (key('p', 0, 1), name(context.nth / 8 % fields, 1));
+        let edits = [(field.clone(), Edit::Set(Filling::OneWord.value(bytes, context.nth)))];
+        let writes = vec![intent(WriteTarget::Key(entity.clone()), edits.into_iter())];
+        let reads =
+            vec![Read { entity, attributes: Selection::only([field]), position: context.head }];
+        let transaction = Transaction { reads, writes, ..Default::default() };
+        Call::Transact { idempotency_key: None, transaction }
+    });
+    Plan { in_flight: 1_024, ..plan }
+}
+
+/// The most writes that add to the same attributes, with a condition on what each one leaves.
+pub(super) fn program_order(rng: &mut EdgeRng) -> Plan {
+    let (each, entity) = (rng.up_to(limits::ATTRIBUTES), key('o', 0, rng.key_bytes()));
+    let about = format!("{{}} writes of {each} adds to one entity, with a test after each");
+    let chain = part(about, &[], move |count, _, transaction| {
+        for done in 1..=count {
+            let edits = (0..each).map(|at| (name(at, 1), Edit::Add(1.into())));
+            transaction.writes.push(intent(WriteTarget::Key(entity.clone()), edits));
+            let test =
+                Condition::Test(Field::new(entity.clone(), name(each - 1, 1)), Test::Present);
+            transaction.conditions.push(Condition::AfterWrites(done as u32, vec![test]));
+        }
+    });
+    plan(vec![chain], rng)
 }

@@ -7,10 +7,10 @@ use bytes::Bytes;
 use hyper_util::rt::TokioIo;
 use meridian_api::json::{self, BODY_BYTES};
 use meridian_model::api::{At, Call, CallRequest, IdempotencyKey, PlainWrite};
-use meridian_model::query::KeyFilter;
+use meridian_model::query::{Filter, KeyFilter, Search};
 use meridian_model::{
-    Bucket, Buckets, Condition, Edit, Field, Name, Read, Selection, Test, Value, WriteIntent,
-    WriteTarget,
+    Bucket, Buckets, Condition, Edit, Field, Name, Read, SearchRead, Selection, Test, Value,
+    WriteIntent, WriteTarget,
 };
 use serde_json::{Value as Json, json};
 
@@ -30,6 +30,7 @@ pub(super) fn encode(request: &CallRequest) -> (String, Bytes) {
         Call::Transact { idempotency_key, transaction } => {
             let mut body = json!({"id": id(idempotency_key)});
             body["reads"] = transaction.reads.iter().map(read).collect();
+            body["searches"] = transaction.searches.iter().map(search_read).collect();
             body["conditions"] = transaction.conditions.iter().map(condition).collect();
             body["writes"] = transaction.writes.iter().map(intent).collect();
             ("transact", body)
@@ -39,10 +40,8 @@ pub(super) fn encode(request: &CallRequest) -> (String, Bytes) {
             let keys: Vec<_> = entities.iter().map(|(key, _)| key).collect();
             ("read", snapshot(*at, json!({"entities": keys, "attributes": names(&entities[0].1)})))
         }
-        Call::Search { search, limit, at, .. } => {
-            let equals: Json =
-                search.equals.iter().map(|(name, it)| (&**name, value(it))).collect();
-            ("search", snapshot(*at, json!({"where": equals, "text": search.text, "limit": limit})))
+        Call::Search { search: asked, limit, at, .. } => {
+            ("search", snapshot(*at, search(asked, *limit)))
         }
         Call::History { entity, limit, at, .. } => {
             ("history", snapshot(*at, json!({"entity": entity, "limit": limit})))
@@ -102,6 +101,26 @@ fn field(Field { entity, attribute }: &Field) -> Json {
 
 fn read(Read { entity, attributes, position }: &Read) -> Json {
     json!({"entity": entity, "attributes": names(attributes), "position": position})
+}
+
+fn search(search: &Search, limit: u32) -> Json {
+    let mut tests: Json = search.equals.iter().map(|(name, it)| (&**name, value(it))).collect();
+    for (name, filter) in &search.filters {
+        let (word, operand) = match filter {
+            Filter::AnyOf(choices) => ("any_of", choices.iter().map(value).collect()),
+            Filter::LessThan(it) => ("less_than", value(it)),
+            Filter::AtMost(it) => ("at_most", value(it)),
+            Filter::GreaterThan(it) => ("greater_than", value(it)),
+            Filter::AtLeast(it) => ("at_least", value(it)),
+        };
+        tests[&**name][word] = operand;
+    }
+    let Search { text, sort, attributes, count, .. } = search;
+    json!({"where": tests, "text": text, "sort": sort, "attributes": attributes, "count": count, "limit": limit})
+}
+
+fn search_read(SearchRead { attribute, equals, position, hits, .. }: &SearchRead) -> Json {
+    json!({"attribute": attribute, "equals": value(equals), "position": position, "hits": hits})
 }
 
 fn condition(tested: &Condition) -> Json {
