@@ -59,6 +59,11 @@ impl StripeHarness {
     }
 
     fn write(&mut self, ack: Ack, bytes: usize) {
+        let run = vec![self.next_write(bytes)];
+        self.send(ack, run);
+    }
+
+    fn next_write(&mut self, bytes: usize) -> BatchedWrite {
         self.next.sequence += 1;
         self.next.correlation_id += 1;
         let client = format!("{}{}", self.next.scope, self.next.client).into();
@@ -66,17 +71,17 @@ impl StripeHarness {
         let entity = "shipment/1".into();
         let changes = [("scan", Some(ValueRef::Bytes(&vec![0; bytes])))].into_iter().collect();
         let fingerprint = Fingerprint::of_write(&id, &entity, &changes);
-        let NextWrite { settled_below, stamp, quota_kib, term, correlation_id, .. } = self.next;
+        let NextWrite { settled_below, stamp, quota_kib, .. } = self.next;
         let idempotency_key =
             IdempotencyKey { id, settled_below, stamp, quota_kib, address: None, fingerprint };
-        let update = BatchedWrite { idempotency_key, entity, changes };
+        BatchedWrite { idempotency_key, entity, changes }
+    }
+
+    /// Sends the writes that were last made.
+    fn send(&mut self, ack: Ack, run: Vec<BatchedWrite>) {
         let gateway = Peer::Gateway { region: Region(0), number: 0 };
-        self.log.append(
-            gateway,
-            term,
-            vec![(CorrelationId(correlation_id), ack, [update].into())],
-            false,
-        );
+        let first = CorrelationId(self.next.correlation_id + 1 - run.len() as u64);
+        self.log.append(gateway, self.next.term, vec![(first, ack, run.into())], false);
     }
 
     /// Sends a write under the first id, and gives the answers.
@@ -406,11 +411,30 @@ fn a_large_table_is_saved_a_little_at_a_time_while_writes_go_on() {
 fn a_different_write_under_a_used_id_waits_for_the_first_to_commit_and_is_then_denied() {
     let mut leader = StripeHarness::elected();
     assert_eq!(leader.send_first(Ack::Global, 8), []);
-    assert_eq!(leader.send_first(Ack::Regional, 9), [Err(DenialReason::Deferred)]);
+    assert_eq!(leader.send_first(Ack::Regional, 9), []);
     leader.commit();
+    assert_eq!(leader.answers(), [Err(DenialReason::IdReused)], "it needs no second copy");
     assert_eq!(leader.send_first(Ack::Regional, 9), [Err(DenialReason::IdReused)]);
     assert_eq!(leader.send_first(Ack::Regional, 8), [], "another ack is no other request");
     assert_eq!((leader.log.waiting(), leader.log.length().writes), (2, StripeOffset(1)));
+}
+
+#[test]
+fn one_copy_of_a_run_that_has_an_id_twice_settles_all_of_its_writes() {
+    let mut leader = StripeHarness::elected();
+    let run = [(0, 8), (0, 9), (1, 8), (1, 9)].map(|(sequence, bytes)| {
+        leader.next.sequence = sequence;
+        leader.next_write(bytes)
+    });
+    leader.send(Ack::Regional, run.into());
+    assert_eq!(leader.answers(), []);
+    for committed in [1, 2] {
+        leader.commit();
+        assert_eq!(leader.answers(), [Err(DenialReason::IdReused)]);
+        assert_eq!(leader.log.length().writes, StripeOffset(committed));
+    }
+    leader.seal_all();
+    assert_eq!(leader.answers(), [Ok(WriteAck::Regional(SealedBlock::default())); 2]);
 }
 
 #[test]
