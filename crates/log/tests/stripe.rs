@@ -108,6 +108,11 @@ impl StripeHarness {
         self.seal(SealedBlock::default(), 0, self.log.length().writes.0);
     }
 
+    fn fold_through(&mut self, to: StripeLength) {
+        let growth = StripeGrowth { stripe: Stripe(0), from: self.log.placed(), to };
+        self.log.on_placed(&BatchRun { origin: Origin::default(), growth, first: Position(1) });
+    }
+
     fn answers(&mut self) -> Vec<Result<WriteAck, DenialReason>> {
         let mut effects = Vec::new();
         self.log.send_acks(Default::default(), &mut effects);
@@ -289,13 +294,44 @@ fn a_cut_off_region_takes_more_clients_than_its_table_holds() {
     }
     assert_eq!(leader.log.length().writes, StripeOffset(400_000));
 
-    // Its caller will look in the stream, so it is told only once all that came before is sealed.
+    // Its caller will look in the stream, so it is told only once all that came before is folded.
     (leader.next.client, leader.next.stamp) = (1, stamp_at(0));
     assert_eq!(leader.send_first(Ack::Regional, 0), []);
     leader.commit();
-    leader.seal_all();
+    leader.fold_through(leader.log.length());
     assert_eq!(leader.answers(), [Err(DenialReason::TooOld)]);
     assert_eq!(leader.log.length().writes, StripeOffset(400_000), "a resend ran again");
+}
+
+/// A region that is rebuilt has only what was folded, and would take the id for new. What rules it
+/// out is a later write; or, if it has a newer stamp, also the batch that logs that.
+#[test]
+fn a_write_is_too_old_only_once_what_rules_it_out_has_been_folded() {
+    for has_newer_stamp in [false, true] {
+        let mut leader = StripeHarness::elected();
+        (leader.next.sequence, leader.next.settled_below) = (1, 2);
+        leader.next.stamp = Some(Stamp::default());
+        leader.write(Ack::Global, 8);
+        leader.commit();
+        if has_newer_stamp {
+            leader.fold_through(leader.log.length());
+            leader.answers();
+            leader.next.stamp.as_mut().unwrap().extent.position = Position(1);
+        }
+        assert_eq!(leader.send_first(Ack::Regional, 8), []);
+        leader.commit();
+        leader.seal_all();
+        assert_eq!(leader.answers(), [], "a rebuild could undo that answer");
+
+        let ruled_out = leader.log.length();
+        leader.next.sequence = 2;
+        leader.write(Ack::Global, 8);
+        leader.commit();
+        leader.fold_through(ruled_out);
+        assert_eq!(leader.answers().last(), Some(&Err(DenialReason::TooOld)));
+        let again = leader.send_first(Ack::Regional, 8);
+        assert_eq!(again, [Err(DenialReason::TooOld)], "a resend waits for no later write");
+    }
 }
 
 /// Its stamp is newer than any that its name has run with, so no horizon would cover it.
@@ -313,7 +349,7 @@ fn a_write_that_was_turned_away_for_its_id_does_not_run_once_its_name_is_forgott
             (leader.next.settled_below, leader.next.stamp) = (id.2, stamp_at(stamp));
             leader.write(Ack::Regional, bytes);
             (0..2).for_each(|_| leader.commit());
-            leader.seal_all();
+            leader.fold_through(leader.log.length());
             leader.answers()
         };
         send(&mut leader, (1, 1, 0), 5, 0);

@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use meridian_model::api::Ack;
-use meridian_model::{LogPoint, Peer, Region, StripeOffset};
+use meridian_model::{BatchNumber, LogPoint, Peer, Region, StripeOffset};
 use meridian_protocol::records::BatchRun;
 use meridian_protocol::{
     AppendResult, CorrelationId, DenialReason, Effect, Message, Seal, SendTo, WriteAck,
@@ -13,6 +13,7 @@ use super::locator::position_in;
 
 /// Writes and resends are refused while this many wait for the same kind of ack.
 const MAX_WAITERS: usize = 200_000;
+const MAX_DENIALS: usize = 1 << 14;
 /// The most memory that both queues take, with half-empty B-tree nodes.
 #[expect(clippy::disallowed_methods, reason = "it only goes into the sum of a node's memory")]
 pub(super) const BYTES: usize = 4 * MAX_WAITERS * size_of::<(StripeOffset, AckWaiter)>();
@@ -21,13 +22,11 @@ pub(super) const BYTES: usize = 4 * MAX_WAITERS * size_of::<(StripeOffset, AckWa
 pub(super) struct AckWaiter {
     pub gateway: Peer,
     pub correlation_id: CorrelationId,
-    /// It waits for another write's offset, only to be told that its own id has been forgotten.
-    pub is_too_old: bool,
 }
 
 impl AckWaiter {
     pub(super) fn new(gateway: Peer, correlation_id: CorrelationId) -> Self {
-        Self { gateway, correlation_id, is_too_old: false }
+        Self { gateway, correlation_id }
     }
 }
 
@@ -37,12 +36,14 @@ type AckQueue = BTreeSet<(StripeOffset, AckWaiter)>;
 pub(super) struct PendingAcks {
     regional: AckQueue,
     global: AckQueue,
+    /// By the batch that must be folded first: see [`super::too_old`].
+    too_old: BTreeSet<(BatchNumber, AckWaiter)>,
     outbox: BTreeMap<Peer, Vec<AppendResult>>,
 }
 
 impl PendingAcks {
     pub(super) fn len(&self) -> usize {
-        self.regional.len() + self.global.len()
+        self.regional.len() + self.global.len() + self.too_old.len()
     }
 
     pub(super) fn is_full(&self, ack: Ack) -> bool {
@@ -62,7 +63,15 @@ impl PendingAcks {
         queue.insert((offset, waiter));
     }
 
+    /// Past the limit it is not answered, and its gateway sends it again.
+    pub(super) fn deny_once_folded(&mut self, waiter: AckWaiter, batch: BatchNumber) {
+        if self.too_old.len() < MAX_DENIALS {
+            self.too_old.insert((batch, waiter));
+        }
+    }
+
     pub(super) fn forget_waiters(&mut self) {
+        self.too_old.clear();
         self.regional.clear();
         self.global.clear();
     }
@@ -88,11 +97,13 @@ impl PendingAcks {
             let position = position_in(run, offset).ok_or(DenialReason::Deferred);
             self.answer(waiter, position.map(WriteAck::Global));
         }
+        while let Some((_, waiter)) = next_through(&mut self.too_old, run.growth.to.batches) {
+            self.answer(waiter, Err(DenialReason::TooOld));
+        }
     }
 
     pub(super) fn answer(&mut self, waiter: AckWaiter, result: Result<WriteAck, DenialReason>) {
-        let AckWaiter { gateway, correlation_id, is_too_old } = waiter;
-        let result = if is_too_old { Err(DenialReason::TooOld) } else { result };
+        let AckWaiter { gateway, correlation_id } = waiter;
         self.outbox.entry(gateway).or_default().push(AppendResult { correlation_id, result });
     }
 
@@ -103,7 +114,10 @@ impl PendingAcks {
     }
 }
 
-fn next_through(queue: &mut AckQueue, through: StripeOffset) -> Option<(StripeOffset, AckWaiter)> {
+fn next_through<T: Ord>(
+    queue: &mut BTreeSet<(T, AckWaiter)>,
+    through: T,
+) -> Option<(T, AckWaiter)> {
     queue.first().filter(|(offset, _)| *offset <= through)?;
     queue.pop_first()
 }
