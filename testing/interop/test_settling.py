@@ -82,7 +82,6 @@ def test_a_forgotten_batch_is_found_by_a_token_with_two_prefixes(tmp_path):
         assert client.find_in_stream(prepared) == positions
 
 
-@open_bug("resend-waits-for-another-writer", "it may yet take effect", Unknown)
 def test_a_resend_is_the_first_write_after_a_cluster_is_put_back(tmp_path):
     with ExitStack() as stack:
         cluster = Small(tmp_path, stack, "").found()

@@ -23,11 +23,11 @@ impl Task {
 }
 
 impl Gateway {
-    /// `None` until a hub has said how far the region's log has come.
-    pub(super) fn give_stamp(&mut self) -> Option<Reply> {
-        let has_heard = self.view.has_heard_a_hub();
-        self.has_early_bookmark |= !has_heard;
-        has_heard.then_some(Reply::Stamp)
+    /// `None` while the hubs may still be replaying, since the stamp would be too old to use.
+    pub(super) fn give_stamp(&mut self, now: Instant) -> Option<Reply> {
+        let has_replayed = self.view.has_replayed(now);
+        self.has_early_bookmark |= !has_replayed;
+        has_replayed.then_some(Reply::Stamp)
     }
 
     /// Returns whether the task must wait for the gateway to hear of what its stamps say.
@@ -64,7 +64,8 @@ impl Gateway {
     /// request has run there.
     pub(super) fn make_watchable(&self, error: Error) -> Error {
         let imported_at = self.view.restore().map_or(Position(1), |restore| restore.at);
-        let look_after = error.look_after.map(|position| match self.view.is_imported() {
+        let look_after = error.look_after.map(|position| position.min(self.view.head()));
+        let look_after = look_after.map(|position| match self.view.is_imported() {
             Some(true) if position <= imported_at => imported_at,
             _ => self.view.branch.past_gap(position),
         });
@@ -78,9 +79,11 @@ impl Gateway {
         let will_be_placed =
             matches!(task.call, Call::Transact { .. }) || self.view.has_folded_since(task.started);
         let is_in_log = log.is_none() || own.log.is_some();
+        // A position that was lost with the whole cluster is skipped only by the next entry.
+        let is_before_next = extent.position <= head.max(self.view.floor());
         is_in_log
             && (extent.position < head
-                || (extent.position == head
-                    && (will_be_placed || extent.block <= own.extent.block)))
+                || (will_be_placed && is_before_next)
+                || (extent.position == head && extent.block <= own.extent.block))
     }
 }

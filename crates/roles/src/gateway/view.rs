@@ -27,6 +27,8 @@ pub(super) const REGION_METADATA_LIFE: Duration = Duration::from_secs(1);
 /// The gateway's idea of log time runs behind by up to an idle fold, and by the trips that the
 /// fold and its verdict batch have made.
 const DEADLINE_SLACK: Duration = Duration::from_secs(1);
+/// Hubs that are starting, and have come no further for this long, wait for more than their disks.
+const REPLAY_PAUSE: Duration = Duration::from_secs(1);
 
 /// A read may leave out what the gateway has heard of within this long, rather than wait for it.
 const LEEWAY: Duration = Duration::from_millis(25);
@@ -59,6 +61,8 @@ pub(super) struct RegionState {
     absent_since: Option<Instant>,
     retry_hint: Duration,
     hubs: Vec<Option<HubReport>>,
+    /// When any hub first reported.
+    first_heard: Option<Instant>,
     /// Whether each hub's last progress was from another log.
     dissent: Vec<bool>,
     /// Some hub has said that its position is not an old one.
@@ -82,6 +86,7 @@ impl RegionState {
             absent_since: None,
             retry_hint: RETRY_HINT,
             hubs: vec![None; cluster.lanes().len()],
+            first_heard: None,
             dissent: vec![false; cluster.lanes().len()],
             has_snapshot: false,
             round_trip: Duration::ZERO,
@@ -171,8 +176,17 @@ impl RegionState {
         !self.progress.0.folded.is_empty()
     }
 
-    pub(super) fn has_heard_a_hub(&self) -> bool {
-        self.hubs.iter().any(Option::is_some)
+    /// Whether the hubs have caught up since they started, or have come as far as they can.
+    pub(super) fn has_replayed(&self, now: Instant) -> bool {
+        let last_moved = self.first_heard.map(|first| first.max(self.progress.1));
+        self.has_snapshot
+            || self.health < RegionHealth::Starting
+            || last_moved.is_some_and(|at| now - at >= REPLAY_PAUSE)
+    }
+
+    /// Every entry that is yet to come will be after this, though the head may be far short of it.
+    pub(super) fn floor(&self) -> Position {
+        self.progress.0.timeline.floor()
     }
 
     pub(super) fn has_folded_since(&self, time: Instant) -> bool {
@@ -291,6 +305,7 @@ impl RegionState {
         {
             return false;
         }
+        self.first_heard.get_or_insert(now);
         let round_trip = latest.round_trip.min(Duration::from_secs(10));
         *last = Some(HubReport { revision, generations, sealed, health, round_trip, heard: now });
         let known = self.stripes.iter_mut().zip(latest.stripes);

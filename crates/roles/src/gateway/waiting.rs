@@ -19,7 +19,7 @@ impl Gateway {
     pub(super) fn start(&mut self, now: Instant, task: &mut Task) -> TaskResult {
         self.view.require_undiverged()?;
         if task.call == Call::Stamp {
-            return Ok(self.give_stamp());
+            return Ok(self.give_stamp(now));
         }
         self.view.require_log(task.bookmark.log)?;
         let at = if task.needs_latest { At::Latest } else { self.snapshot_wanted(task)? };

@@ -3,6 +3,7 @@
 use meridian_model::api::{Ack, Call, Code, IdempotencyKey};
 use meridian_model::{
     BlockNumber, FormerLog, LogExtent, LogId, LogTime, Position, Region, RequestId, Restore, Stamp,
+    Timeline,
 };
 use meridian_protocol::{
     AppendResult, CertifierProgress, DenialReason, Message, RegionHealth, RegionMetadata,
@@ -96,6 +97,29 @@ fn a_stamp_that_names_a_lost_block_is_served_once_its_region_is_open() {
         fate(with(stamp(10, 900), write("e", 1, Ack::Regional)), RegionHealth::Open),
         Ok(())
     );
+}
+
+/// The cluster has been put back, and its new timeline has had no entry yet.
+#[test]
+fn a_stamp_that_names_a_lost_position_is_served_since_the_next_entry_will_skip_that() {
+    let timeline = Timeline::default().reaching(Position(9_000));
+    let floor = timeline.floor().0;
+    for (position, is_served) in [(11, true), (floor, true), (floor + 1, false)] {
+        let mut gateway = TestGateway::new(cluster(1, 1, 1));
+        let mut progress = CertifierProgress { timeline, ..progress(1, 10) };
+        progress.head.hash.log = LOG;
+        gateway.hear_hub(progress.clone(), metadata(Some(1)));
+        gateway.call(with(stamp(position, 0), transact(set(1))));
+        gateway.wait(100);
+        let proposals = gateway.tick().proposals;
+        assert_eq!(proposals.len(), usize::from(is_served), "at {position}");
+        for proposal in proposals {
+            let verdicts = vec![(proposal.caller.correlation_id, Err(DenialReason::TooOld))];
+            gateway
+                .hear(HUB, Message::Progress(CertifierProgress { verdicts, ..progress.clone() }));
+            assert_eq!(gateway.result().unwrap().unwrap_err().look_after, Some(Position(10)));
+        }
+    }
 }
 
 #[test]

@@ -23,7 +23,6 @@ fn a_write_that_waits_for_an_index_can_be_refused_before_the_first_tick() {
 }
 
 #[test]
-#[should_panic(expected = "a new stamp is older than the log")]
 fn a_stamp_is_not_taken_from_a_hub_that_is_still_replaying() {
     let mut gateway = TestGateway::new(cluster(1, 1, 1));
     let starting = RegionMetadata { health: RegionHealth::Starting, ..metadata(Some(1)) };
@@ -34,4 +33,21 @@ fn a_stamp_is_not_taken_from_a_hub_that_is_still_replaying() {
     gateway.tick();
     let stamp = gateway.result().unwrap().unwrap().stamp.unwrap();
     assert_eq!(stamp.extent.position, Position(900), "a new stamp is older than the log");
+}
+
+/// Its `regional` writes need stamps, though the global log may not go on for long.
+#[test]
+fn a_region_that_stays_starting_gives_stamps_once_its_hub_has_come_no_further() {
+    let mut gateway = TestGateway::new(cluster(3, 1, 1));
+    let mut stamp_at = |position| {
+        let starting = RegionMetadata { health: RegionHealth::Starting, ..metadata(Some(1)) };
+        let time = LogTime::from_micros(position);
+        gateway.hear_hub(CertifierProgress { time, ..progress(position, position) }, starting);
+        gateway.call(Call::Stamp);
+        gateway.wait(300);
+        gateway.tick();
+        gateway.result().map(|it| it.unwrap().stamp.unwrap().extent.position)
+    };
+    let first = [1, 2, 3, 4, 5, 6, 6, 6, 6].into_iter().find_map(&mut stamp_at);
+    assert_eq!(first, Some(Position(6)));
 }
