@@ -131,7 +131,11 @@ impl StripeReplica {
             Peer::Hub { .. } => self.note_agreement(from, mark, agreement),
             Peer::Stripe { .. } => effects.send(from, Message::MarkChecked(mark, agreement)),
             Peer::Store { .. } if may_vouch => {
-                if self.diverged_stores.note(from, agreement) {
+                // The question may be from before the store was emptied. So a mark that the history
+                // will go on refusing is not held against its name.
+                let is_settled = agreement == Agreement::Different
+                    && self.trim_points.history.lacks(mark.destination().unwrap_or(mark.point()));
+                if !is_settled && self.diverged_stores.note(from, agreement) {
                     self.diverged_stores.save(TapeId::CommitBatches, &mut self.disk);
                 }
                 let agreement = match agreement {

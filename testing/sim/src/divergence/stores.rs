@@ -140,7 +140,6 @@ fn a_store_that_was_emptied_is_seeded_when_it_falls_behind() {
 }
 
 #[test]
-#[should_panic(expected = "is Some(Diverged)")]
 fn even_if_a_question_from_its_last_life_comes_late() {
     fall_behind_after_being_emptied(true);
 }
