@@ -6,12 +6,13 @@ use std::ops::RangeInclusive;
 use std::sync::{Arc, Mutex};
 
 use bytes::Bytes;
+use meridian_model::codec::{self, Trailing};
 use meridian_model::{Index, Instant};
-use meridian_protocol::Effect;
 use meridian_protocol::disk::{
     DiskChange, DiskIdentity, MetadataKey, RecoveredDisk, RecoveredTape, SyncId, TapeId,
     TapeReader, TapeRecord,
 };
+use meridian_protocol::{BootId, Effect};
 use meridian_replication::DiskQueue;
 
 pub(crate) const TAPE: TapeId = TapeId::Folds;
@@ -41,8 +42,13 @@ impl TestImage {
         self
     }
 
-    /// The same, as release 0.2.0 takes it: that knows of no lock.
+    /// The same, as release 0.2.0 takes it: that knows of no lock, even in the list of boots.
     pub(crate) fn without_lock(mut self) -> Self {
+        type HardState = ((u64, u64, Index, bool, u64, Index, u64), Trailing<Vec<BootId>>);
+        let saved = self.notes.get_mut(&MetadataKey::HardState).unwrap();
+        let (fields, mut boots): HardState = codec::decode(saved).unwrap();
+        boots.0.iter_mut().for_each(|boots| boots.retain(|boot| boot.0 != u64::MAX));
+        *saved = codec::encode(&(fields, boots));
         self.identity.lock = 0;
         self
     }

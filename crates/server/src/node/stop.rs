@@ -34,6 +34,7 @@ const RETRY_AFTER: Duration = Duration::from_millis(150);
 pub(super) async fn stop(RunningNode { admin }: &RunningNode) {
     admin.is_draining.store(true, Ordering::Relaxed);
     tokio::join!(transfer_leadership(admin), finish_calls(admin));
+    tell_all(admin, AdminCommand::StopSponsoring);
     // The last answers are still on their way, and followers of this node's tapes need a few
     // heartbeats to switch to the new leaders.
     sleep(FAILURE_TIMEOUT).await;
@@ -55,6 +56,10 @@ pub(crate) fn close_connections(routes: Router, admin: Arc<Admin>) -> Router {
         }
         async { response }
     }))
+}
+
+fn tell_all(admin: &Admin, command: AdminCommand) {
+    admin.layout().inboxes.keys().for_each(|peer| _ = admin.command(*peer, command));
 }
 
 async fn finish_calls(admin: &Admin) {
@@ -80,13 +85,7 @@ async fn transfer_leadership(admin: &Admin) {
     let mut led = leaders(admin).await;
     led.retain(|(member, _), leader| *leader == Some(*member));
     let groups = led.len();
-    let step_down = || {
-        admin
-            .layout()
-            .inboxes
-            .keys()
-            .for_each(|peer| _ = admin.command(*peer, AdminCommand::StepDown))
-    };
+    let step_down = || tell_all(admin, AdminCommand::StepDown);
     step_down();
     let transferred = async {
         // A leader steps down when its successor starts to campaign, so also wait for a new leader
