@@ -22,9 +22,12 @@ impl RaftGroup {
     }
 
     pub(super) fn is_restored(&self) -> bool {
+        // Another member's provisional comparison may have lacked a holder. Its own has lacked none.
+        let is_compared =
+            || self.fork_check == ForkCheck::Provisional || self.fork_check() == ForkCheck::Checked;
         self.replica_state == ReplicaState::Unregistered
             && self.is_on_copied_disk()
-            && (self.voter_set.spans_regions() || self.fork_check() != ForkCheck::Checked)
+            && (self.voter_set.spans_regions() || !is_compared())
     }
 
     /// Once the replica is registered and checked, its disk no longer counts as a copy.

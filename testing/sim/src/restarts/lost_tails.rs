@@ -137,6 +137,53 @@ fn a_region_acks_nothing_while_an_absent_holders_tail_could_yet_be_folded_instea
     }
 }
 
+/// Every holder answers the comparison. A batch of the lost branch is still on its way to them.
+#[test]
+fn nor_while_a_lost_batch_could_yet_arrive() {
+    for is_declared in [false, true] {
+        story(SimPlan::demo, async move |sim| {
+            let west = peers(sim, WEST);
+            starve_all_but(sim, &[]);
+            sim.sleep(MOMENT).await;
+            let declare = |(peer, disk): (Peer, Backup)| {
+                (peer, if is_declared { disk.declared(&mut sim.rng()) } else { disk })
+            };
+            let snapshots = back_up(sim, &west).into_iter().map(declare);
+            let held_back = serial_write(shipment(100), 100, None, Ack::Global);
+            assert_eq!(call(sim, WEST, held_back, None).await, Err(Code::Unknown));
+            let lost =
+                stripes(west.clone()).into_iter().map(|it| (it, sim.world().own_batches(it)));
+            let lost = Vec::from_iter(lost);
+            west.iter().for_each(|peer| sim.world().crash(*peer));
+            sim.sleep(MOMENT).await;
+            for (peer, disk) in snapshots {
+                sim.world().swap_disk(peer, disk);
+            }
+            sim.world().allow_fork(WEST);
+            west.iter().for_each(|peer| sim.world().restart(*peer));
+            let ack = sim.ask(sim.plan.cluster.gateways(WEST)[0], regional(200), LONG).await;
+            assert_eq!(ack, None, "an ack that may never be merged");
+
+            let links = cut_off(sim, WEST);
+            sim.sleep(MOMENT).await;
+            feed_all(sim);
+            for (from, messages) in lost {
+                let Peer::Stripe { stripe, lane, .. } = from else { unreachable!() };
+                for to in [EAST, CENTRAL].map(|region| Peer::Stripe { region, stripe, lane }) {
+                    messages.iter().for_each(|it| sim.world().deliver_late(from, to, it.clone()));
+                }
+            }
+            sim.sleep(MOMENT).await;
+            sim.world().network.heal(&links);
+            assert_serves(sim, &[EAST, CENTRAL], ALL).await;
+            sim.sleep(3 * MOMENT).await;
+            let trouble = |peer| sim.world().status(peer).and_then(Status::trouble);
+            assert!(west.into_iter().any(|it| trouble(it) == Some(Trouble::OldCopies)));
+            disaster::start_over(sim, first_node(sim, WEST)).await;
+        });
+    }
+}
+
 #[test]
 fn nor_while_a_stripe_replicas_tail_could_keep_out_its_new_batches() {
     story(SimPlan::demo, async |sim| {
@@ -270,6 +317,7 @@ fn snapshots_of_a_stopped_region_lose_no_ack_that_it_gives_afterwards() {
         starve_all_but(sim, &holder);
         let snapshots = back_up(sim, &west);
         restart(sim, &west, Vec::new()).await;
+        vouch(sim, WEST);
         sim.sleep(3 * MOMENT).await;
         write(sim, 100, 20).await;
         sim.sleep(MOMENT).await;

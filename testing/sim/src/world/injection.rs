@@ -155,6 +155,21 @@ impl World {
         self.arrive(self.pid(to), ProcessInput::Input(Input::Message { from, message }));
     }
 
+    /// The messages by which a stripe replica would ship each record of its own group.
+    #[cfg(test)]
+    pub(crate) fn own_batches(&self, peer: Peer) -> Vec<Message> {
+        use meridian_model::{Index, Origin};
+        let id = meridian_protocol::disk::TapeId::Batches(Origin::first(peer.region()));
+        let disk = SimDisk::holding(self.processes[self.pid(peer)].tapes.image()).recover();
+        let tape = meridian_replication::Tape::open(id, &disk, 0);
+        let message = |first: Index| {
+            let parent = tape.committed().fingerprint(first.previous());
+            let records = Vec::from_iter(tape.committed().get(first));
+            Message::Tape(id, meridian_protocol::TapeMessage::Records { first, parent, records })
+        };
+        (tape.base().next().0..=tape.head().0).map(Index).map(message).collect()
+    }
+
     /// From now on it gets no records of this region's log; with `None`, it gets everything.
     pub(crate) fn starve(&mut self, peer: Peer, of: Option<Region>) {
         self.narrate(format_args!("{peer} is starved of {of:?}"));
