@@ -17,3 +17,13 @@ What it shows is a whole snapshot that was once committed.
 ## A caller changes the stamp of a resend
 
 Once an id has been forgotten, a resend with a newer stamp has the same bytes as a first send under that id. Only a table that never forgot could tell them apart.
+
+## A second reading
+
+By a reader who wrote none of the three.
+
+| proof | does it hold? |
+|---|---|
+| Wrong dates | **For a guarantee, yes.** Two runs from the same disks and dates draw from the same positions, so some pair of runs clashes. It does not show that nothing helps. [`Timeline::next`](../crates/model/src/timeline.rs) already leaps at random if the date is unset or has gone back. Only a plausible date that repeats gets no such leap. A leap of up to an hour at each blackout would use little of the 69 years, so that is a choice and not a limit. |
+| PostgreSQL | **Yes, given that SQL must answer while its nodes are down.** No message reaches the database in either run, so it answers alike. A lease would shorten the time, and could not make it zero, since a restore may be quicker than any lease. |
+| A changed stamp | **Yes, for a table of bounded size.** After enough names, two histories that differ in whether one id ran leave the same table. It must run that id in both, or refuse new names for ever. The archive has the ids, but a retention trims it. The same holds for a dropped stamp. |

@@ -27,7 +27,7 @@ The identity is mixed into a field that 0.2.0 already saves and sends, so no for
 
 ## Cost
 Beside a dead member, a survivor's *process* can still restart with no operator. One whose *machine* reboots now waits for `vouch`, as it did before there were suspensions.
-So does one that goes back to 0.2.0, one whose volume is mounted as another device, and any that is not on Linux.
+So does one that is killed and goes back to 0.2.0, one whose volume is mounted as another device, and any that is not on Linux.
 
 ## What is left
 If C comes back, it and B take the clone in with no sponsor, and A can still sponsor an old B later. All three are then back, and B cannot tell this from a reboot of A, after which promise 19 has the group go on.
@@ -35,3 +35,27 @@ Nor can A tell the end from a restart of B's process. So only giving up one of t
 
 It takes more than before: B's files must be put back in place, with no reboot, while both the clone and C are out of reach.
 `an_original_sponsors_nobody_once_the_third_has_returned_to_its_clone` shows it, and is expected to fail.
+
+On real processes, with one region, both trucks committed. With three regions, the first commit stood in both of two runs, and the original's region acked nothing more.
+The merger of several regions has no sponsors, and its folds name blocks by fingerprint. So there only `regional` acks are at risk: those that the clone never shipped, and those that the original gives while it hears no other region.
+
+### Why no rule among the replicas closes it
+
+Take two runs in which nothing is wrong. In the first, C is suspended, A reboots, C returns, and a record commits. In the second, C is suspended, A is paused for a while, and B's process restarts.
+In the story, B, C and the clone see just the first run. A and the old B then see just the second, and need hear from nobody else. So if both runs go on with no operator, the record is lost.
+
+| attempt | why it fails |
+|---|---|
+| Sponsor only after a comparison with another region. | It saves no `global` ack that is not safe already, and none at all in one region. It would stop a cut-off region's writes after two ordinary faults. |
+| End a sponsorship unless B was heard lately, and have B wait that long before it takes in a new lock. | The wait must fit in promise 19's 3 s, and B's restart in the wait. It also trusts a clock. |
+| Have B's host note outside its folder that it took in a new lock. | A container loses that note with its process, and a snapshot of the whole disk takes it back. |
+
+These were worked through, and not built. Dropping sponsors would close it, at the price of [a `vouch` at every restart beside a dead member](../second-restart.md).
+
+### A clone of a machine that runs 0.2.0
+
+An independent review noted that a folder which 0.2.0 last saved names no lock, so its clone is sponsored. `a_clone_of_a_machine_that_runs_the_last_release_has_no_sponsor` shows that, and is expected to fail.
+Its files are just those of a node that is being upgraded, so refusing it would stop every upgrade beside a dead machine. It ends with each node's upgrade.
+
+That had a gap, which is closed. The lock was saved only once the new boot had been registered, so a copy from the moment before could be sponsored ever after. It is now saved with the boot.
+Test: `a_clone_that_is_taken_at_any_step_of_an_upgrade_has_no_sponsor_afterwards`.

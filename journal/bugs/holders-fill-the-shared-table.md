@@ -37,3 +37,6 @@ The sections above describe the time before [stamps](../stamps.md). When the sha
 
 Names without stamps are never forgotten, so nothing can give way for them. Once they take 84 MiB, which is seven default quotas or 500,000 names, a holder that has 700 is refused any more, for good.
 An independent review found that it was refused even its first. Test: `seven_holders_of_names_without_stamps_leave_an_eighth_its_quota`.
+
+No rule inside the table ends that. A name without stamps must be kept for ever, or its late copy runs twice. The table is bounded, and the number of holders is not. So some holder is in the end refused within its quota.
+The ways out are outside it, and neither was built: to refuse the token that does not fit, as above; or to keep those names on disk, where a verdict would wait for a read.

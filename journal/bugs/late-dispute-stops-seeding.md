@@ -18,18 +18,16 @@ Both had one cause: any answer about a later fold than the store's first was tak
 
 A store now remembers its latest marks since it was opened or seeded, and counts an answer only if it is about one of those.
 
-### Not fixed yet
+A late *question* did the same on the stripe's side. A replica remembers which stores have differed from its log, so that one is not overwritten once the log has been trimmed past it.
+A question from before the store was emptied put its name back. If the store had been outrun by then, it stopped as `diverged` again.
 
-A late *question* does the same on the stripe's side. A replica remembers which stores have differed from its log, so that one is not overwritten once the log has been trimmed past it.
-A question from before the store was emptied puts its name back. That is cleared as soon as the store asks about a mark that the log still has. But if it has been outrun by then,
-and most of its stripe got such a question, it stops as `diverged` until it is emptied again. It loses nothing, and answers nothing wrongly.
-
-A question does not say which of a store's lives it is from, and adding that changes the protocol. Nor may a store clear its own name, since it may be the last copy of a lost branch.
+We had thought that a question must say which of a store's lives it is from. But the log's history outlasts any trim, and refuses a lost position by itself whenever it is asked. So a replica no longer remembers a name for a mark that its history lacks.
+It still does if only the hashes differ: after a fork within one timeline, which takes a snapshot of memory, or one that lost no entry. A late question about such a mark would act as before. No run has shown that.
 
 ## Test
 
 `a_late_dispute_is_asked_about_again`, `a_late_answer_about_a_fork_stops_no_emptied_store` and `a_late_answer_vouches_for_no_other_contents`, in `crates/stores/src/replica/confirmation.rs`; and the seed, in `testing/sim/tests/seeds.rs`.
-What is left is shown by `even_if_a_question_from_its_last_life_comes_late`, in `testing/sim/src/divergence/stores.rs`, which is expected to fail.
+The late question is `even_if_a_question_from_its_last_life_comes_late`, in `testing/sim/src/divergence/stores.rs`.
 
 ## Cost
 

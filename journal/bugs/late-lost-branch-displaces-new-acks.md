@@ -21,12 +21,19 @@ Nor does it from those of the region's other nodes that have been silent for 400
 | Close all of the region's connections. | Every restart would then look like the loss of that region's leaders. |
 | Let only the newest connection's process be heard. | A replaced machine that runs on would keep cutting off its successor. |
 
-## What is left
-A neighbour is not fenced off if it was heard within 400 ms of the region's first new process. Its old connection then matters only if its own successor does not reach that node either.
-The runbook has every node stopped before any is put back.
+## The fence had a gap
+An independent review noted that a neighbour is not fenced off if it was heard within 400 ms of the region's first new process. A connection that is still draining is heard all the time, so that takes no quick restart.
+Its records matter if its own successor does not reach that node. The simulator has no fence, and there the region acked while a lost batch was still on its way. It was not tried on real processes.
+
+A region already acked nothing after a comparison that [lacked a holder](restored-region-misses-a-copy.md), until a new record of its own had won. A late record is the same danger, so **every comparison is now provisional,** unless an operator has vouched.
+The fence stays, since it spares the region a rebuild.
+
+Three things had never met a provisional comparison: a group of one, which has no registration to tell new records by; disks that are known copies; and a group with no leader that serves what others have copied.
 
 ## Test
 [`transport/tests.rs`](../../crates/server/src/transport/tests.rs): `what_a_region_sent_before_it_started_again_is_not_delivered_afterwards`.
+[`lost_tails.rs`](../../testing/sim/src/restarts/lost_tails.rs): `nor_while_a_lost_batch_could_yet_arrive`.
 
 ## Cost
 After a restart, other regions open again their idle connections to that region. Each read from a connection takes the time and a lock.
+After any restart of a whole region, its `regional` acks wait until a new block has been folded, and so for any backlog. If it is cut off first, it waits for the others or for `vouch`.

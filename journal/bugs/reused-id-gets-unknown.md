@@ -9,9 +9,14 @@ One call had two different writes under one id. The second was told that it migh
 ## Cause
 The leader defers it while the first is uncommitted, so the gateway sends another copy. A denial is final only if there has been one copy.
 
-## Not fixed yet
-The gateway could count the copies that have been denied. But an answer does not say which copy it is for, and may be duplicated, so the count could say "no effect" of a copy that is still on its way.
-Numbering the copies takes a new format. Nothing was built.
+## Fix
+The leader holds the write, with the rest of its run, until the first has committed, and then denies it. It already held runs whose stamps had to be logged, and these wait in the same list.
+As for any denial, the answer is `unknown` if a fault or overload makes the gateway send it twice.
+
+The gateway could not simply count denials. An answer does not say which copy it is for, and may be duplicated.
 
 ## Test
-[`denials.rs`](../../crates/roles/tests/gateway/denials.rs): `a_write_whose_id_was_reused_is_invalid_if_its_earlier_copy_was_deferred` is expected to fail.
+[`stripe.rs`](../../crates/log/tests/stripe.rs): `one_copy_of_a_run_that_has_an_id_twice_settles_all_of_its_writes`, and the one before it. They replace a test that asked the gateway to count.
+
+## Cost
+Held runs may take a quarter of a leader's room for waiting writes. Past that they are deferred, as before.

@@ -7,10 +7,13 @@ An independent test of the stores saw 11 transactions get `too_old` after restar
 A gateway gives stamps once any hub has spoken, and a hub that is starting reports how far it has replayed. If a table has forgotten an id with a later stamp, the new one is `too_old`. Nothing runs, so no answer is wrong. The libraries take a newer stamp, unless an HTTP proxy is in the way.
 
 ## Fix
-Not fixed yet. `/v1/stamp` cannot simply wait for the region to open: one that has restarted whole while another is out of reach stays `starting`, and its `regional` writes need stamps. A hub should say when it has replayed its own disk.
+`/v1/stamp` waits until a hub has caught up. It cannot wait only for that: a region can stay `starting` while the global log is stopped, and its `regional` writes need stamps.
+So it also answers once the hubs have come no further for a second. A replay that pauses for that long still gives an old stamp, which costs a `too_old` and no wrong answer. Having the hub say when it is done would take a new message.
+
+On a lone node, the first stamp after a kill was 500 positions short in six restarts of six, and is now right in all six.
 
 ## Test
-`crates/roles/tests/gateway/starting.rs`, `a_stamp_is_not_taken_from_a_hub_that_is_still_replaying`, is expected to fail.
+`crates/roles/tests/gateway/starting.rs`: `a_stamp_is_not_taken_from_a_hub_that_is_still_replaying`, and the one after it.
 
 ## Cost
-None yet.
+A gateway that starts while all of its hubs are catching up gives no stamp until one has.

@@ -370,7 +370,6 @@ fn assert_nothing_has_diverged(sim: &Sim) {
     }
 }
 
-// Known issue: late-dispute-stops-seeding.
 fn assert_nothing_is_doubted(sim: &Sim) {
     for peer in sim.plan.cluster.peers() {
         let trouble = sim.world().status(peer).and_then(Status::trouble);
