@@ -6,8 +6,11 @@ An independent test of the fixes to retention. A lone node's monotonic clock gai
 ## Cause
 A replay into a stream picks its floor by log time alone.
 
-## Not fixed yet
-No fix has been tried. The date should have to agree, as it must for a trim. That takes a read of the date index as the replay begins.
+## Fix
+An object is left out only if it is old by the date too, as for a trim.
 
 ## Test
-`a_new_stream_gets_the_events_that_only_a_racing_clock_has_aged`, in `crates/stores/src/archive/replay.rs`, is expected to fail.
+`a_new_stream_gets_the_events_that_only_a_racing_clock_has_aged`, in `crates/stores/src/archive/replay.rs`.
+
+## Cost
+One read of the date index as a replay begins. While times stand still, or if the archive has heard no date since it started, the new stream is sent more than it needs.

@@ -85,6 +85,17 @@ impl DateIndex {
         Ok(position_among(&file.read(blobs)?, date))
     }
 
+    /// The last position that is at least this old, or else 0.
+    pub(super) fn aged_through(
+        &self,
+        blobs: &dyn BlobStore,
+        now: Date,
+        age: std::time::Duration,
+    ) -> Result<Position> {
+        let date = Date::ZERO + (now - Date::ZERO).saturating_sub(age);
+        Ok(self.position_at(blobs, date)?.unwrap_or_default())
+    }
+
     /// What a query is charged for that.
     pub(super) fn work_at(&self, date: Date) -> usize {
         self.file_at(date).map_or(0, |file| LOOKUP_WORK + MARK_WORK * file.marks)

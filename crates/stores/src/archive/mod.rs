@@ -492,8 +492,9 @@ impl Store for Archive {
         let (own, blobs) = (self.spec.buckets, Arc::clone(&self.blobs));
         let holds_them = own.start <= buckets.start && buckets.end <= own.end;
         let saved = self.saved_catalog().filter(|it| holds_them && it.mark.position >= after);
-        let export = |it| ReplayExport::new(blobs, it, (buckets, after, into), &self.spec.tuning);
-        Ok(saved.map(|catalog| Box::new(export(catalog)) as _))
+        let (wanted, now) = ((buckets, after, into), lock(&self.live).date);
+        let export = saved.map(|it| ReplayExport::new(blobs, it, wanted, now, &self.spec.tuning));
+        Ok(export.transpose()?.map(|export| Box::new(export) as _))
     }
 
     fn inherit(&self, span: &FeedBatch, history: &ReplayedHistory) {

@@ -6,7 +6,7 @@ use std::collections::VecDeque;
 use std::sync::Arc;
 
 use bytes::Bytes;
-use meridian_model::{Buckets, LogTime, Position, RequestId, StoreKind};
+use meridian_model::{Buckets, Date, LogTime, Position, RequestId, StoreKind};
 use meridian_protocol::records::Watermark;
 
 use super::blob_store::BlobStore;
@@ -41,19 +41,26 @@ pub(super) struct ReplayExport {
 }
 
 impl ReplayExport {
-    /// The import is included if `after` is 0.
+    /// The import is included if `after` is 0. A stream gets whatever is young by the date or by log time.
     pub(super) fn new(
         blobs: Arc<dyn BlobStore>,
         catalog: Arc<Catalog>,
         (buckets, after, into): (Buckets, Position, StoreKind),
+        now: Date,
         tuning: &Tuning,
-    ) -> Self {
+    ) -> Result<Self> {
+        let aged = match into {
+            StoreKind::Stream => {
+                catalog.dates.aged_through(&*blobs, now, tuning.stream_retention)?
+            }
+            _ => Position::ZERO,
+        };
         // A restored history has no log time, by which a store would come to drop its old versions.
         let is_unreadable = |it: &Arc<ObjectMeta>| {
             let (mark, time) = it.saved;
             it.is_imported()
                 || (mark.destination().is_some() && time == LogTime::ZERO)
-                || (into == StoreKind::Stream && catalog.time - time > tuning.stream_retention)
+                || (it.last_position <= aged && catalog.time - time > tuning.stream_retention)
         };
         let objects = &catalog.objects;
         let unreadable = objects[..objects.partition_point(is_unreadable)].last();
@@ -72,7 +79,7 @@ impl ReplayExport {
             _ => after > Position::ZERO && it.last_position <= after,
         });
         let (groups, rows, sources, read, dates, chunks) = Default::default();
-        Self {
+        Ok(Self {
             blobs,
             catalog,
             buckets,
@@ -88,7 +95,7 @@ impl ReplayExport {
             read,
             chunks,
             sent: after,
-        }
+        })
     }
 
     fn read_object(&mut self, object: &ObjectMeta) -> Result<()> {
@@ -176,7 +183,7 @@ impl Checkpoint for ReplayExport {
 
 #[cfg(test)]
 mod tests {
-    use meridian_model::{Date, FoldNumber, ValueRef};
+    use meridian_model::{FoldNumber, ValueRef};
     use meridian_protocol::records::FeedBatch;
 
     use super::*;
@@ -184,7 +191,6 @@ mod tests {
     use crate::{Medium, MemoryDisk, Store, common};
 
     #[test]
-    #[should_panic(expected = "events that are young by their date are left out")]
     fn a_new_stream_gets_the_events_that_only_a_racing_clock_has_aged() {
         let spec = common::spec(StoreKind::Archive, Tuning::default());
         let archive = Archive::open(&spec, Medium::Memory(&MemoryDisk::default())).unwrap();
@@ -200,11 +206,16 @@ mod tests {
         }
         let (catalog, wanted) =
             (archive.saved_catalog().unwrap(), (Buckets::ALL, Position::ZERO, StoreKind::Stream));
-        let replay = ReplayExport::new(archive.blobs, catalog, wanted, &spec.tuning);
+        let floor_at = |now| {
+            let (blobs, catalog) = (Arc::clone(&archive.blobs), Arc::clone(&catalog));
+            ReplayExport::new(blobs, catalog, wanted, now, &spec.tuning).unwrap().floor
+        };
+        let now = Date::from_micros(2);
         assert_eq!(
-            replay.floor,
+            floor_at(now),
             Position::ZERO,
             "events that are young by their date are left out"
         );
+        assert_eq!(floor_at(now + spec.tuning.stream_retention), Position(1));
     }
 }

@@ -13,7 +13,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 pub(super) use daily_base::{BASE_FOLDER, BaseRenewal, DailyBase};
-use meridian_model::{Date, Position};
+use meridian_model::Position;
 use serde::{Deserialize, Serialize};
 use survivors::Survivors;
 
@@ -86,8 +86,7 @@ impl Trim {
         let through = |position| objects.partition_point(|it| it.last_position <= position);
         let written_by = |it: &ObjectMeta| it.saved.1.min(written.unwrap_or(time));
         let older_than = |age: Duration| -> Result<usize> {
-            let date = Date::ZERO + (now - Date::ZERO).saturating_sub(age);
-            let dated = catalog.dates.position_at(&*archive.blobs, date)?.unwrap_or_default();
+            let dated = catalog.dates.aged_through(&*archive.blobs, now, age)?;
             Ok(objects[..through(dated)].partition_point(|it| time - written_by(it) >= age))
         };
         let (based, expired) = (through(catalog.forgotten.through), older_than(retention)?);

@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 
 use meridian_model::query::{DigestFloors, Query, QueryAnswer, QueryError, VerifyId};
-use meridian_model::{Buckets, LogTime, StoreKind, ValueRef, Write};
+use meridian_model::{Buckets, Date, LogTime, StoreKind, ValueRef, Write};
 use meridian_protocol::records::FeedBatch;
 use rand::{RngExt, SeedableRng};
 use rand_pcg::Pcg64Mcg;
