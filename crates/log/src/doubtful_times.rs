@@ -140,13 +140,18 @@ impl DoubtfulTimes {
         // A date that runs on until it has caught up was right, and the times were ahead. One that
         // leaps by about their lead was slow, unless that was an outage.
         let (gain, lead) = (now - last.proposed, still.lead.length());
-        if !is_about(gain, lead) {
+        if is_about(gain, lead) {
+            if lead <= SLIGHT {
+                self.misdated.insert(still.widened(STEP));
+            }
+        } else if gain > lead && lead > SLIGHT && still.cause.is_none() {
+            // So it is after a boot with a slow date, and no clock drifts this far.
+            self.misdated.insert(still.widened(STEP));
+        } else {
             self.misdated.insert(still.doubted());
             if !still.is_explained() {
                 self.setback = Some(still.lead);
             }
-        } else if lead <= SLIGHT {
-            self.misdated.insert(still.widened(STEP));
         }
         if gain > STEP && last.merged < now {
             self.misdated.insert(DateSpan { after: last.merged, before: now });
@@ -277,6 +282,19 @@ mod tests {
     fn a_date_that_was_ahead_with_no_leap_puts_the_day_before_in_doubt() {
         let spans = spans([WEEK..=2 * WEEK, 2 * WEEK - 19..=2 * WEEK + 9]);
         assert_eq!(spans, [[2 * WEEK - 24 - LOOK_BACK.as_secs(), 2 * WEEK]]);
+    }
+
+    #[test]
+    fn a_slow_boot_after_an_outage_puts_no_more_than_its_step_in_doubt() {
+        assert_eq!(spans([100..=5_000, 3_801..=3_803, 7_404..=7_500]), [[3_796, 7_404]]);
+    }
+
+    // Known issue: slow-date-at-boot-refuses-history.
+    #[test]
+    #[should_panic(expected = "right times are refused")]
+    fn a_slow_boot_after_an_outage_puts_no_earlier_time_in_doubt() {
+        let spans = spans([100..=5_000, 3_801..=3_803, 7_404..=7_500]);
+        assert_eq!(spans, [[5_000, 7_404]], "right times are refused");
     }
 
     // Known issue: lasting-fast-date-is-not-doubted.
