@@ -11,7 +11,7 @@ A restore goes by the time of the position that it restores. If that is ahead, i
 
 The same order moves the log's timeline past the restore's position. Otherwise no new leader would leap for a year, and a position that was lost meanwhile would be used again. And where the date does not say how far the old log has gone, the restore's own entry now leaps by an hour's positions, and not by one.
 
-`--at-time` is refused where the next entry's time is in the future. Once the clocks have passed a short leap, a backup no longer shows it, and a time inside the leap gives the state from before.
+`--at-time` is refused where the next entry's time is in the future. That alone missed a leap that the clocks had since passed, so a backup now [keeps the spans that are in doubt](time-stands-still.md#in-backups-and-restored-clusters).
 
 ## Test
 `test_a_history_that_is_ahead_of_the_clocks_restores_and_its_times_never_fall`, in `testing/interop/test_restore.py`.

@@ -13,4 +13,4 @@ That guess is gone. Narrow buckets count only beside a left-over shard.
 `a_backup_whose_keys_were_picked_for_their_buckets_is_sound`, in `crates/stores/src/archive/backup/tests.rs`.
 
 ## Cost
-A spoiled backup with no left-over shard is not found.
+A spoiled backup with no left-over shard was not found, until [a narrower rule](resumed-backup-drops-a-shard.md) took this one's place.

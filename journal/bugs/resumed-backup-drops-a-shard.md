@@ -9,10 +9,18 @@ The count of shards was only in `backup.json`, which an interrupted first run ha
 ## Fix
 `source.json` names the cluster, the log and the count, and is written before any shard. An unfinished folder without it is refused. So is a finished one that has a shard behind its summary, which used to be copied afresh, from a later start.
 
-A backup that was spoiled earlier is known by the first row group of each shard. After a split, that has another shard's entities. After a merge, the first shard has only its lower buckets. That alone could be a user's choice of keys, so it also takes a left-over shard. One case escapes: a merge into three shards or more, after a run that had not come to any higher shard. [A guess at that](mirror-of-a-share-has-no-backup.md) refused sound backups.
+A backup that was spoiled earlier is known by the first row group of each shard. After a split, that has another shard's entities. After a merge, the first shard has only its lower buckets. That alone could be a user's choice of keys, so it also takes a left-over shard. A merge into three shards or more may leave none over.
+It is then refused if the narrow buckets are too many for chance (one in a million), the history is trimmed, every other shard has writes as old, and there is no `source.json`. [An earlier guess](mirror-of-a-share-has-no-backup.md) lacked the last three, and refused sound backups.
 
 ## Test
-`test_an_unfinished_backup_is_not_finished_with_other_shards` and `test_a_backup_that_has_lost_a_shard_is_not_extended`, in `testing/interop/test_backup_faults.py`; `a_backup_that_was_finished_with_other_shards_is_refused`, in `crates/stores/src/archive/backup/tests.rs`.
+`test_an_unfinished_backup_is_not_finished_with_other_shards` and `test_a_backup_that_has_lost_a_shard_is_not_extended`, in `testing/interop/test_backup_faults.py`; `a_backup_that_was_finished_with_other_shards_is_refused` and `a_merge_that_left_no_shard_over_is_found_unless_this_build_began_the_backup`, in `crates/stores/src/archive/backup/tests.rs`.
 
 ## Cost
 Opening a backup reads one row group of each shard. A first backup that 0.2.0 left unfinished must start over.
+A sound, trimmed backup that 0.2.0 began is refused if its oldest keys were picked to fill every shard but the top of the first.
+
+## What is left
+One whose first row group has under about 50 entities still passes, or more with more shards; as does one in which no shard shows a trim, or some shard has no write as old.
+
+No check of the bytes can be exact. Let four shards become three, and the first run stop at P. The backup lacks the writes through P to the buckets between a quarter and a third. A cluster of three shards in which the transactions at those positions were rejected has a sound backup with the same rows and marks.
+A manifest does not name its buckets, and its checksum covers only its own writes. `so_is_one_of_a_few_entities` is expected to fail.

@@ -15,5 +15,7 @@ A mark on a floor says nothing of the tick below.
 ## Cost
 Nothing.
 
-## Not fixed yet
-The one position just before a restore's entry is still answered in later generations.
+## The position before a restore's entry
+That one was still answered in later generations. It is a floor, and in the date index a restore's entry looks like a timeline whose first transaction was rejected.
+So a backup now [lists the restores](time-stands-still.md#in-backups-and-restored-clusters) in its history, and their gaps take in the floor. One that 0.2.0 wrote gets the list at this build's first run.
+The test is `test_the_position_before_a_restores_entry_stays_skipped`, in `testing/interop/test_restore.py`.

@@ -5,8 +5,6 @@
 import subprocess
 from datetime import UTC, datetime
 
-import pytest
-
 from harness import BINARY, PATIENCE, ROOT, Cluster, Process
 from test_backup import KEYS, call, meridian, refusal
 from test_backup_faults import meddled, trim
@@ -84,9 +82,25 @@ def test_gaps_outlast_any_number_of_restores(tmp_path):
             new = restored(old, tmp_path / generation, "--at", kept[-1])
 
 
-def pay(cluster, sequence):
+def test_the_position_before_a_restores_entry_stays_skipped(tmp_path):
+    with Cluster.alone(tmp_path / "0") as old:
+        write(old, 1)
+        new, entries = restored(old, tmp_path / "1"), []
+    for generation in "234":
+        with new as old:
+            entries.append(old.run("restore", "--from", old.dir.parent / "backup")["position"])
+            for at in entries:
+                reads = [outcome(call(old, "read", entities=KEYS, at=it)) for it in (at - 1, at)]
+                assert reads == ["invalid", "ok"]
+            new = restored(old, tmp_path / generation)
+    words = "restore", "--from", tmp_path / "4/backup", "--dir", tmp_path / "past"
+    assert f"to {entries[0]}:" in refusal(*words, "--at", entries[0] - 1)
+
+
+def pay(cluster, sequence, **stamp):
     writes = [{"entity": KEYS[0], "add": {"n": 100}}]
-    return call(cluster, "transact", id={"client": "till", "sequence": sequence}, writes=writes)
+    key = {"client": "till", "sequence": sequence} | stamp
+    return call(cluster, "transact", id=key, writes=writes)
 
 
 def test_a_request_with_no_stamp_does_not_run_again_after_any_number_of_restores(tmp_path):
@@ -105,11 +119,6 @@ def test_a_request_with_no_stamp_does_not_run_again_after_any_number_of_restores
             new = restored(old, tmp_path / str(sequence))
 
 
-class RanTwice(AssertionError):
-    pass
-
-
-@pytest.mark.xfail(strict=True, raises=RanTwice, reason="resend-runs-again-after-restore")
 def test_a_request_that_the_retention_has_deleted_does_not_run_again_after_a_restore(tmp_path):
     with Cluster.alone(tmp_path / "old") as old:
         pay(old, 1)
@@ -118,8 +127,9 @@ def test_a_request_that_the_retention_has_deleted_does_not_run_again_after_a_res
         trim(old, old.dir / "archive-0")
         write(old, 0)
         with restored(old, tmp_path / "new") as new:
-            if outcome(pay(new, 1)) == "committed":
-                raise RanTwice
+            assert outcome(pay(new, 1)) == "too_old"
+            stamp = call(new, "read", entities=KEYS)["stamp"]
+            assert outcome(pay(new, 2, stamp=stamp)) == "committed"
 
 
 def test_a_history_that_is_ahead_of_the_clocks_restores_and_its_times_never_fall(tmp_path):

@@ -13,9 +13,11 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, bail, ensure};
 use bytes::BytesMut;
-use meridian_model::{Cluster, Date, LogId, Peer, Position, Region, Shard, StoreKind};
+use meridian_model::{
+    Caveats, Cluster, Date, DateSpan, Edition, LogId, Peer, Position, Region, Shard, StoreKind,
+};
 use meridian_protocol::AdminCommand;
-use meridian_protocol::status::{LogCheck, StoreStatus};
+use meridian_protocol::status::{LogCheck, Status, StoreStatus};
 use meridian_server::backups::{ArchiveCopy, ChunkHeader, PULL_PATH, PullRequest, take_frame};
 use meridian_stores::backup::{
     Backup, BackupSource, BackupSummary, Continuation, Location, ShardWriter,
@@ -104,6 +106,13 @@ pub async fn back_up(
         BackupSummary { mixed_after: Some(position), ..last.clone() }.write(location)?;
     }
     let (start, position) = held?.into_inner();
+    // The date may have jumped during the run.
+    let caveats = caveats_of(&ClusterStatus::take(cluster).await, end).or(caveats_of(&polled, end));
+    let confirmed = confirmed.and_then(|_| {
+        caveats.as_ref().map(drop).context("no gateway has said which times are in doubt")
+    });
+    // Some doubts pass, but only a cluster that is known to be current can say so.
+    let earlier = last.as_ref().filter(|_| confirmed.is_err()).map(|last| last.caveats.clone());
     let summary = BackupSummary {
         cluster: cluster.id(),
         log,
@@ -112,6 +121,7 @@ pub async fn back_up(
         shards,
         attributes: cluster.attributes().clone(),
         mixed_after: None,
+        caveats: caveats.unwrap_or_default().union(earlier.unwrap_or_default()),
     };
     let summary = Backup::finish(location, summary)?;
     confirmed.with_context(|| {
@@ -127,6 +137,21 @@ pub async fn back_up(
          position {start} on: back up more often than the retention"
     );
     Ok(summary)
+}
+
+/// `None` unless a gateway that has heard of `end` knows them.
+fn caveats_of(polled: &ClusterStatus, end: Position) -> Option<Caveats> {
+    let told = polled.roles().filter_map(|(_, status)| match status {
+        Status::Gateway(gateway) if gateway.head >= end => gateway.caveats.clone(),
+        _ => None,
+    });
+    // Under edition 1 a gateway is told of no spans. Its date is held back while times stand still.
+    let held_back = (polled.cluster.editions().written < Edition::SECOND).then(|| {
+        let span = polled.newest_gateway().and_then(|(_, it)| it.date).zip(polled.time_ahead());
+        let span = span.map(|(after, before)| DateSpan { after, before });
+        Caveats { doubtful_times: span.into_iter().collect(), ..Caveats::default() }
+    });
+    told.chain(held_back).reduce(Caveats::union)
 }
 
 fn newest_in_reach(polled: &ClusterStatus) -> Result<(Option<LogId>, Position)> {

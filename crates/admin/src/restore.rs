@@ -14,7 +14,8 @@ use std::time::{Duration, Instant};
 use anyhow::{Context, Result, ensure};
 use futures_util::future::{join_all, try_join};
 use meridian_model::{
-    Cluster, Date, Edition, FormerLog, Peer, Position, Restore, RestoredHistory, Shard, StoreKind,
+    Cluster, Date, DateSpan, Edition, FormerLog, Peer, Position, Restore, RestoredHistory, Shard,
+    StoreKind,
 };
 use meridian_protocol::status::{Status, StoreActivity, StoreStatus};
 use meridian_protocol::{AdminCommand, RegionHealth, Trouble};
@@ -176,13 +177,21 @@ async fn former_log(
         return Ok(None);
     }
     let backup = Arc::clone(backup);
-    spawn_blocking(move || backup.former_log(history.through)).await?.map(Some)
+    let former = spawn_blocking(move || backup.former_log(history.through)).await??;
+    if former.lacks_names {
+        progress(RestoreProgress::Note(
+            "warning: not every old request id is known, so this cluster may answer `too_old` to any \
+             id that has no stamp"
+                .into(),
+        ));
+    }
+    Ok(Some(former))
 }
 
 async fn begin_log(
     cluster: &Arc<Cluster>,
     backup: &Backup,
-    (history, former): (RestoredHistory, Option<FormerLog>),
+    (history, mut former): (RestoredHistory, Option<FormerLog>),
     progress: Progress<'_>,
 ) -> Result<Restore> {
     let polled = until_open(cluster).await?;
@@ -200,6 +209,12 @@ async fn begin_log(
             "warning: the history ends at {date}, and this cluster's clocks say {now}. New entries \
              will have that time until the clocks have passed it"
         )));
+    }
+    if let Some(former) = &mut former {
+        // A doubt is about the entries that are restored, and not those of the new log.
+        let spans = backup.summary.caveats.doubtful_times.iter().filter(|it| it.after <= date);
+        let ended = |it: DateSpan| DateSpan { before: it.before.min(date.max(now)), ..it };
+        former.doubtful_times = spans.map(ended).collect();
     }
     let recipe = former.map_or_else(|| restore.recipe(), |former| former.recipe(restore));
     let (server, body) = (host_of(cluster, gateway)?, json!({"recipe": recipe}));

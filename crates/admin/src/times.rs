@@ -14,8 +14,13 @@ impl ClusterStatus {
 
     /// It is no symptom: it may have no remedy, so nothing that waits for health must wait for it.
     pub fn finding_on_times(&self) -> Option<Finding> {
+        let mut details = vec![format!("every new entry is given the time {}", self.time_ahead()?)];
+        if self.cluster.retention().is_some() {
+            details
+                .push("the retention deletes no more history until then, so disks may fill".into());
+        }
         Some(Finding {
-            details: vec![format!("every new entry is given the time {}", self.time_ahead()?)],
+            details,
             headline: "Entries' times are ahead of the date, so `at_time` refuses recent times"
                 .into(),
             advice: "If the hubs' clocks are slow, set them. If they are right, name positions \

@@ -166,6 +166,7 @@ fn status(cluster: &Cluster, index: usize, count: u64) -> NodeStatus {
             head: mark.position,
             date: None,
             restore: None,
+            caveats: None,
             waiting,
             queued: 0,
             hedges: 0,

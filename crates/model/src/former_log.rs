@@ -7,10 +7,12 @@ use std::ops::Range;
 
 use serde::{Deserialize, Serialize};
 
-use crate::{Position, RequestId, Restore, codec};
+use crate::{Caveats, DateSpans, Position, RequestId, Restore, Timeline, codec};
 
 /// Comes between a restore's numbers and its former log.
 pub(crate) const SEPARATOR: char = ';';
+/// The low bits of a name's hash, which are those of its token's holder.
+const HOLDER_BITS: u64 = (1 << 20) - 1;
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct FormerLog {
@@ -18,6 +20,9 @@ pub struct FormerLog {
     gaps: Vec<(Position, Position)>,
     /// The highest sequence that took effect for each [name](Self::hash_of), in the order of those.
     sequences: Vec<(u64, u64)>,
+    /// Any other name may have taken effect too.
+    pub lacks_names: bool,
+    pub doubtful_times: DateSpans,
 }
 
 impl FormerLog {
@@ -30,12 +35,22 @@ impl FormerLog {
         assert!(sequences.len() <= Self::MOST_NAMES, "the caller chooses the names");
         sequences.sort_unstable();
         let gaps = &gaps[gaps.len().saturating_sub(Self::MOST_GAPS)..];
-        Self { gaps: gaps.iter().map(|gap| (gap.start, gap.end)).collect(), sequences }
+        let gaps = gaps.iter().map(|gap| (gap.start, gap.end)).collect();
+        Self { gaps, sequences, ..Self::default() }
     }
 
     /// Of a client's name. Two names with one hash only have more requests refused.
     pub fn hash_of(client: &str) -> u64 {
-        codec::hash(client.as_bytes()) >> 16
+        match client.split_once(RequestId::SCOPE) {
+            Some((holder, name)) => {
+                Self::hash_of_bare(name) | (codec::hash(holder.as_bytes()) & HOLDER_BITS)
+            }
+            None => Self::hash_of_bare(client),
+        }
+    }
+
+    fn hash_of_bare(name: &str) -> u64 {
+        codec::hash(name.as_bytes()) & !HOLDER_BITS
     }
 
     pub fn recipe(&self, restore: Restore) -> String {
@@ -53,23 +68,37 @@ impl FormerLog {
         begun.last().is_some_and(|(_, end)| position < *end)
     }
 
-    /// Whether its client had used this sequence, or a later one. That may have been without a token.
+    pub fn caveats(&self) -> Caveats {
+        // Any other gap ends at a floor.
+        let ends = self.gaps.iter().map(|(_, end)| *end);
+        let restores = ends.filter(|end| Timeline::floor_under(*end).next() == *end).collect();
+        Caveats { doubtful_times: self.doubtful_times.clone(), restores }
+    }
+
+    /// Whether its client may have used this sequence, or a later one. It may have had no token then,
+    /// and have one now; or the reverse.
     pub fn may_have_run(&self, RequestId { client, sequence }: &RequestId) -> bool {
-        let unscoped = client.split_once(RequestId::SCOPE).map(|(_, name)| name);
-        unscoped.into_iter().chain([client.as_str()]).any(|name| {
-            let found = self.sequences.binary_search_by_key(&Self::hash_of(name), |it| it.0);
-            found.is_ok_and(|at| *sequence <= self.sequences[at].1)
-        })
+        let between = |first: u64, last: u64| {
+            let later = &self.sequences[self.sequences.partition_point(|it| it.0 < first)..];
+            later.iter().take_while(move |it| it.0 <= last).map(|it| it.1).max()
+        };
+        let of_name = |name: &str| between(Self::hash_of(name), Self::hash_of(name));
+        let (own, bare) = (of_name(client), Self::hash_of_bare(client));
+        let unscoped = client.split_once(RequestId::SCOPE).and_then(|(_, name)| of_name(name));
+        let highest = own.max(unscoped).max(between(bare, bare | HOLDER_BITS));
+        Some(*sequence) <= highest || (self.lacks_names && own.is_none())
     }
 }
 
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::limits;
+    use crate::{Date, DateSpan, limits};
 
-    const RECIPE: &str =
-        r#"restore:7,30,99;{"gaps":[[2,10],[12,20]],"sequences":[[77386275916858,42]]}"#;
+    const RECIPE: &str = concat!(
+        r#"restore:7,30,99;{"gaps":[[2,10],[12,20]],"sequences":[[5071586978486550528,42]],"#,
+        r#""lacks_names":false,"doubtful_times":[{"after":5,"before":9}]}"#
+    );
 
     #[test]
     fn a_recipe_of_edition_2_is_read_and_written() {
@@ -85,9 +114,22 @@ mod tests {
     }
 
     #[test]
+    fn a_name_that_had_a_token_is_known_without_one_but_not_under_another() {
+        let names = ["north:depot", "north:till:4"].map(|it| (FormerLog::hash_of(it), 42));
+        let mut former = FormerLog::new(&[], names.into());
+        let ids = [("depot", 42), ("till:4", 1), ("north:depot", 43), ("south:depot", 1)];
+        let ids = ids.map(|(client, sequence)| RequestId { client: client.into(), sequence });
+        assert_eq!(ids.each_ref().map(|id| former.may_have_run(id)), [true, true, false, false]);
+        former.lacks_names = true;
+        assert_eq!(ids.each_ref().map(|id| former.may_have_run(id)), [true, true, false, true]);
+    }
+
+    #[test]
     fn the_largest_recipe_fits_in_a_request() {
         let gaps = vec![Position(1 << 53)..Position(1 << 53); FormerLog::MOST_GAPS + 1];
-        let former = FormerLog::new(&gaps, vec![(1 << 48, u64::MAX); FormerLog::MOST_NAMES]);
+        let mut former = FormerLog::new(&gaps, vec![(u64::MAX, u64::MAX); FormerLog::MOST_NAMES]);
+        let dates = (0..99).map(|it| Date::from_micros(u64::MAX - it));
+        former.doubtful_times = dates.map(|it| DateSpan { after: it, before: it }).collect();
         assert!(former.recipe(Restore::of_recipe(RECIPE).unwrap()).len() < limits::REQUEST_BYTES);
     }
 }

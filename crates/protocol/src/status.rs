@@ -230,6 +230,8 @@ pub struct GatewayStatus {
     pub date: Option<meridian_model::Date>,
     /// The log's first entry, if the cluster was restored from a backup.
     pub restore: Option<meridian_model::Restore>,
+    /// `None` until it knows them, and from a gateway of 0.2.0.
+    pub caveats: Option<meridian_model::Caveats>,
     /// Calls in progress, but for watches that wait for a change.
     pub waiting: u64,
     /// Of those, the heavy writes and transactions that wait to be admitted.

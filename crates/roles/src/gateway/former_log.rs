@@ -6,7 +6,7 @@
 use std::time::Duration;
 
 use meridian_model::api::{Code, Error};
-use meridian_model::{Edition, FormerLog, Instant, Position, Restore};
+use meridian_model::{Caveats, Edition, FormerLog, Instant, Position, Restore};
 use meridian_protocol::{Effect, Message, SendTo};
 
 use super::{Gateway, Task};
@@ -34,6 +34,13 @@ impl Gateway {
         self.view.restore().is_some()
             && self.view.former_log.get().is_none()
             && self.cluster.editions().written >= Edition::SECOND
+    }
+
+    pub(super) fn caveats(&self) -> Option<Caveats> {
+        let mut caveats = self.view.former_log.get().map(FormerLog::caveats).unwrap_or_default();
+        caveats.restores.extend(self.view.restore().map(|restore| restore.at));
+        caveats.doubtful_times = self.view.doubtful_times().collect();
+        (self.view.has_progress() && !self.lacks_former_log()).then_some(caveats)
     }
 
     pub(super) fn fetch_former_log(&mut self, now: Instant, effects: &mut Vec<Effect>) {
@@ -70,7 +77,7 @@ impl Gateway {
 
 /// No watch can start at position 0 here, so no client concludes from the stream that it had no effect.
 fn may_have_run() -> Error {
-    let why = "this id's client had reached that sequence before the cluster was restored from a \
-               backup; settle the request by its entity's history, and give a new one a higher sequence";
+    let why = "this id's client may have reached that sequence before the cluster was restored from \
+               a backup; settle the request by its entity's history, and give a new one a stamp";
     Error { look_after: Some(Position::ZERO), ..Error::new(Code::TooOld, why) }
 }

@@ -5,8 +5,8 @@ use std::time::Duration;
 
 use meridian_model::api::{Code, Error};
 use meridian_model::{
-    BlockNumber, Bookmark, Cluster, Date, Epoch, Generations, Instant, Lane, LogExtent, LogId,
-    LogPoint, LogTime, Origin, Position, Region, Restore, SealedBlock, Stamp, Stripe,
+    BlockNumber, Bookmark, Cluster, Date, DateSpan, Epoch, Generations, Instant, Lane, LogExtent,
+    LogId, LogPoint, LogTime, Origin, Position, Region, Restore, SealedBlock, Stamp, Stripe,
 };
 use meridian_protocol::planted::Bug;
 use meridian_protocol::timing::VOUCH_TIMEOUT;
@@ -108,10 +108,14 @@ impl RegionState {
         self.progress.0.time
     }
 
+    pub(super) fn doubtful_times(&self) -> impl Iterator<Item = DateSpan> {
+        let former = self.former_log.get().into_iter().flat_map(|log| log.doubtful_times.iter());
+        self.progress.0.doubtful_times.iter().copied().chain(former)
+    }
+
     /// Refuses a time at which entries may have been given wrong ones. The doubt may yet pass.
     pub(super) fn require_trusted(&self, date: Date) -> Result<(), Error> {
-        let mut spans = self.progress.0.doubtful_times.iter();
-        let Some(span) = spans.find(|it| it.after < date && date < it.before) else {
+        let Some(span) = self.doubtful_times().find(|it| it.contains(date)) else {
             return Ok(());
         };
         let message = format!(

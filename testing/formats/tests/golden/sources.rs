@@ -29,6 +29,7 @@ const EXEMPT: &[&str] = &[
     // Calls cross the wire as protobuf or JSON. Only the benchmark's own record holds them encoded.
     "meridian_model::api::",
     // These are only ever JSON or TOML, which name their fields.
+    "meridian_model::caveats::",
     "meridian_model::cluster::change::",
     "meridian_model::cluster::configuration::",
     "meridian_model::edition::",

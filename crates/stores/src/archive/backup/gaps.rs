@@ -25,7 +25,7 @@ impl UsedTicks {
 
 impl Backup {
     /// In order, as far as the fold that has `through`. Each ends at a floor, which is a position that
-    /// stands for the state before the gap.
+    /// stands for the state before the gap; or else at a restore's entry.
     pub(super) fn gaps(&self, through: Position) -> Result<Vec<Range<Position>>> {
         let mut firsts = self.shards.iter().filter_map(|shard| shard.objects.first());
         let start = self.start().max(Position(firsts.any(|it| it.is_imported()).into()));
@@ -59,7 +59,8 @@ impl Backup {
             // A history that was restored through a floor ends there, with no position of the tick below.
             used.0.insert(Timeline::floor_under(last.next()), last);
             for (floor, last) in used.0 {
-                gaps.extend((floor > after + Timeline::SHORTEST_GAP).then(|| after.next()..floor));
+                let end = *self.summary.caveats.restores.get(&floor.next()).unwrap_or(&floor);
+                gaps.extend((floor > after + Timeline::SHORTEST_GAP).then(|| after.next()..end));
                 after = last;
             }
         }

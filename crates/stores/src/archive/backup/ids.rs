@@ -7,43 +7,74 @@ use meridian_model::{FormerLog, Position};
 
 use super::Backup;
 
-/// The last position of each client name, and its highest sequence.
 #[derive(Default)]
-struct RecentNames(BTreeMap<u64, (Position, u64)>);
+struct RecentNames {
+    /// The last position of each client name, and its highest sequence.
+    known: BTreeMap<u64, (Position, u64)>,
+    has_forgotten: bool,
+}
 
 impl RecentNames {
-    fn note(&mut self, client: &str, position: Position, sequence: u64) {
-        let known = self.0.entry(FormerLog::hash_of(client)).or_default();
+    fn note(&mut self, name: u64, position: Position, sequence: u64) {
+        let known = self.known.entry(name).or_default();
         *known = (position.max(known.0), sequence.max(known.1));
-        if self.0.len() > 2 * FormerLog::MOST_NAMES {
+        if self.known.len() > 2 * FormerLog::MOST_NAMES {
             self.forget_oldest();
         }
     }
 
     fn forget_oldest(&mut self) {
-        let mut names = Vec::from_iter(std::mem::take(&mut self.0));
+        self.has_forgotten |= self.known.len() > FormerLog::MOST_NAMES;
+        let mut names = Vec::from_iter(std::mem::take(&mut self.known));
         names.sort_unstable_by_key(|(_, (position, _))| *position);
-        self.0.extend(names.into_iter().rev().take(FormerLog::MOST_NAMES));
+        self.known.extend(names.into_iter().rev().take(FormerLog::MOST_NAMES));
     }
 }
 
 impl Backup {
-    /// What a cluster that is restored through this position must know. This reads every write.
+    /// What a cluster that is restored through this position must know. This may read every write twice.
     pub fn former_log(&self, through: Position) -> Result<FormerLog> {
+        let RecentNames { known, has_forgotten } = self.names(through)?;
+        let sequences = known.into_iter().map(|(name, (_, sequence))| (name, sequence));
+        let mut former = FormerLog::new(&self.gaps(through)?, sequences.collect());
+        former.lacks_names = has_forgotten;
+        Ok(former)
+    }
+
+    fn names(&self, through: Position) -> Result<RecentNames> {
         let mut names = RecentNames::default();
+        if self.start() > Position::ZERO {
+            // Any name's highest sequence may be in a write that the retention has deleted.
+            return Ok(RecentNames { has_forgotten: true, ..names });
+        }
+        self.visit_ids(through, |name, position, sequence| names.note(name, position, sequence))?;
+        let may_have_returned = names.has_forgotten;
+        names.forget_oldest();
+        if may_have_returned {
+            // A name that was forgotten and seen again has lost its earlier sequences.
+            self.visit_ids(through, |name, _, sequence| {
+                names.known.entry(name).and_modify(|it| it.1 = sequence.max(it.1));
+            })?;
+        }
+        Ok(names)
+    }
+
+    fn visit_ids(
+        &self,
+        through: Position,
+        mut visit: impl FnMut(u64, Position, u64),
+    ) -> Result<()> {
         for shard in &self.shards {
             let objects = shard.objects.iter().take_while(|it| it.first_position <= through);
             for object in objects.filter(|it| !it.is_imported()) {
                 shard.scan(object, |row| {
                     let id = row.provenance.and_then(|it| it.id);
                     if let Some((client, sequence)) = id.filter(|_| row.position <= through) {
-                        names.note(client, row.position, sequence);
+                        visit(FormerLog::hash_of(client), row.position, sequence);
                     }
                 })?;
             }
         }
-        names.forget_oldest();
-        let sequences = names.0.into_iter().map(|(name, (_, sequence))| (name, sequence));
-        Ok(FormerLog::new(&self.gaps(through)?, sequences.collect()))
+        Ok(())
     }
 }

@@ -120,13 +120,14 @@ impl Backup {
         }
         let gaps = self.gaps(through.max(Position(1)))?;
         let lead = gaps.first().filter(|gap| gap.start == Position(1));
-        let first = lead.map_or(Position(1), |gap| gap.end.next());
+        let entry_after = |end: Position| Timeline::floor_under(end.next()).next();
+        let first = lead.map_or(Position(1), |gap| entry_after(gap.end));
         ensure!(
             through >= first.min(position),
             "there is nothing to restore at position {through}: the log's first entry is at {first}"
         );
         if let Some(gap) = gaps.iter().find(|gap| gap.contains(&through)) {
-            let (before, after) = (gap.start.previous(), gap.end.next());
+            let (before, after) = (gap.start.previous(), entry_after(gap.end));
             bail!(
                 "position {through} is not in this backup's log, which goes from {before} to {after}: \
                  it was skipped, or lost in an earlier restore"
@@ -139,6 +140,15 @@ impl Backup {
     pub fn position_at(&self, date: Date) -> Result<Position> {
         let end = self.summary.time.context("this backup has no times: name a position")?;
         ensure!(date <= end, "the backup ends at {end}, before {date}");
+        if let Some(span) = self.summary.caveats.doubtful_times.iter().find(|it| it.contains(date))
+        {
+            bail!(
+                "the cluster's date has jumped, so a time between {} and {} names no position for \
+                 certain: use --at",
+                span.after,
+                span.before
+            );
+        }
         let found = self.shards[0].read_dates(|dates, blobs| dates.position_at(blobs, date))?;
         let found = found.with_context(|| format!("the backup has no entry as early as {date}"))?;
         Ok(found.min(self.summary.position))

@@ -2,7 +2,7 @@
 
 use anyhow::{Context, Result, ensure};
 use bytes::Bytes;
-use meridian_model::{Attributes, ClusterId, Date, LogId, Position};
+use meridian_model::{Attributes, Caveats, ClusterId, Date, LogId, Position};
 use serde::{Deserialize, Serialize};
 use serde_json::value::RawValue;
 
@@ -11,7 +11,7 @@ use crate::MANIFEST;
 use crate::archive::FORMAT;
 
 const FILE: &str = "backup.json";
-const SOURCE_FILE: &str = "source.json";
+pub(super) const SOURCE_FILE: &str = "source.json";
 
 /// What all the runs into one folder have in common.
 #[derive(Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
@@ -73,6 +73,9 @@ pub struct BackupSummary {
     /// The cluster lost the write at this position, and release 0.2.0 went on adding to the backup.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub mixed_after: Option<Position>,
+    /// As of the last run. Release 0.2.0 kept none.
+    #[serde(default)]
+    pub caveats: Caveats,
 }
 
 /// The checksum is of the summary's text, so that the summary can gain fields.
@@ -142,5 +145,12 @@ mod tests {
         let summary = BackupSummary::parse(json.as_bytes()).unwrap();
         assert_eq!((summary.position, summary.shards), (Position(261066099597315), 2));
         assert_eq!(summary.attributes.text, ["description".into()].into());
+    }
+
+    #[test]
+    fn its_caveats_are_read() {
+        let json = r#"{"doubtful_times":[{"after":5,"before":9}],"restores":[4097]}"#;
+        let caveats: Caveats = serde_json::from_str(json).unwrap();
+        assert_eq!(serde_json::to_string(&caveats).unwrap(), json);
     }
 }

@@ -8,7 +8,9 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use meridian_model::query::{Query, QueryAnswer};
-use meridian_model::{Attributes, ClusterId, FoldNumber, Restore, StoreKind, ValueRef, Write};
+use meridian_model::{
+    Attributes, ClusterId, FoldNumber, FormerLog, RequestId, Restore, StoreKind, ValueRef, Write,
+};
 use meridian_protocol::records::FeedBatch;
 use rand::{RngExt, SeedableRng};
 use rand_pcg::Pcg64Mcg;
@@ -64,8 +66,16 @@ fn write_backup(folder: &Path, shards: u16, folds: u64) -> Vec<Arc<dyn Store>> {
     let stores = Vec::from_iter((0..shards).map(write));
     let (position, time) = (stores[0].saved().position, Some(Date::from_micros(10 * folds)));
     let (cluster, attributes) = (ClusterId(1), Attributes::freight());
-    let summary =
-        BackupSummary { cluster, log: None, position, time, shards, attributes, mixed_after: None };
+    let summary = BackupSummary {
+        cluster,
+        log: None,
+        position,
+        time,
+        shards,
+        attributes,
+        mixed_after: None,
+        caveats: Default::default(),
+    };
     summary.write(&location).unwrap();
     stores
 }
@@ -368,4 +378,80 @@ fn a_backup_whose_keys_were_picked_for_their_buckets_is_sound() {
     }
     rewrite_summary(folder.path(), |it| BackupSummary { position: Position(1_040), ..it });
     open(folder.path()).unwrap().check(drop).unwrap();
+}
+
+/// Three trimmed shards, the first of which began as one of four. No fourth is left over.
+fn merged_backup(folder: &Path, entities: u64) -> Result<Backup> {
+    write_backup(folder, 3, 0);
+    let spec = common::spec(StoreKind::Archive, Tuning::default());
+    for (nth, of) in [(0, 4), (1, 3), (2, 3)] {
+        let writes = (0..entities).map(|it| common::set(&key(it), "a", ValueRef::Boolean(true)));
+        let writes = writes.filter(|it| Buckets::part(nth, of).holds(&it.entity));
+        let store = Location::Folder(folder.into()).shard(nth).open_archive(&spec)?;
+        let trimmed = FeedBatch { floor: Position(1), ..FeedBatch::default() };
+        store.inherit(&trimmed, &Default::default());
+        let entries = vec![common::entry(Position(1), writes.collect())];
+        store.apply(
+            FoldNumber(1),
+            &[FeedBatch { through: Position(1), entries, ..FeedBatch::default() }],
+        )?;
+        store.save()?;
+    }
+    rewrite_summary(folder, |it| BackupSummary { position: Position(1), ..it });
+    open(folder)
+}
+
+#[test]
+fn a_merge_that_left_no_shard_over_is_found_unless_this_build_began_the_backup() {
+    let folder = tempfile::tempdir().unwrap();
+    let refusal = merged_backup(folder.path(), 1_000).err().expect("it lacks entities");
+    assert!(refusal.to_string().contains("was begun before"), "{refusal}");
+    fs::write(folder.path().join(summary::SOURCE_FILE), "{}").unwrap();
+    open(folder.path()).unwrap();
+}
+
+// Known issue: resumed-backup-drops-a-shard.
+#[test]
+#[should_panic(expected = "it lacks entities")]
+fn so_is_one_of_a_few_entities() {
+    assert!(merged_backup(tempfile::tempdir().unwrap().path(), 60).is_err(), "it lacks entities");
+}
+
+// Known issue: old-mixed-backup-passes-check.
+#[test]
+#[should_panic(expected = "it mixes two branches")]
+fn a_check_finds_that_a_shard_with_no_checksum_was_extended_from_another_branch() {
+    let [backup, cluster] = [(); 2].map(|()| tempfile::tempdir().unwrap());
+    write_backup(backup.path(), 1, 3);
+    write_backup(cluster.path(), 1, 2);
+    let [to, from] = [&backup, &cluster].map(|it| Location::Folder(it.path().into()).shard(0));
+    let donor = from.open_archive(&spec(0, 1)).unwrap();
+    extend(&donor, 4..=4, Buckets::ALL);
+    Arc::make_mut(&mut crate::lock(&donor.live).saved).forgotten.is_uncounted = true;
+    pull(&donor, &to, 0).unwrap();
+    rewrite_summary(backup.path(), |it| BackupSummary { position: Position(4_040), ..it });
+    assert!(open(backup.path()).unwrap().check(drop).is_err(), "it mixes two branches");
+}
+
+#[test]
+fn no_id_runs_again_however_many_names_have_written_since() {
+    let folder = tempfile::tempdir().unwrap();
+    write_backup(folder.path(), 1, 0);
+    let spec = common::spec(StoreKind::Archive, Tuning::default());
+    let store = Location::Folder(folder.path().into()).shard(0).open_archive(&spec).unwrap();
+    let id = |client: &str, sequence| RequestId { client: client.into(), sequence };
+    let crowd = (0..2 * FormerLog::MOST_NAMES).map(|it| id(&it.to_string(), 1));
+    let ids = [id("silent", 1), id("steady", 9)].into_iter().chain(crowd).chain([id("steady", 3)]);
+    let entries = Vec::from_iter((1..).zip(ids).map(|(position, id)| {
+        let write = common::set("a", "n", ValueRef::Boolean(true));
+        meridian_model::Entry { id: Some(id), ..common::entry(Position(position), vec![write]) }
+    }));
+    let (through, date) = (Position(entries.len() as u64), Some(TODAY));
+    store
+        .apply(FoldNumber(1), &[FeedBatch { through, date, entries, ..FeedBatch::default() }])
+        .unwrap();
+    store.save().unwrap();
+    let former = open(folder.path()).unwrap().former_log(through).unwrap();
+    let ids = [id("silent", 1), id("steady", 9), id("steady", 10)];
+    assert_eq!(ids.map(|id| former.may_have_run(&id)), [true, true, false]);
 }

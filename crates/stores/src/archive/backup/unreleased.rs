@@ -99,6 +99,7 @@ pub(super) fn open(location: &Location) -> Result<Option<Backup>> {
         shards: count,
         attributes,
         mixed_after: None,
+        caveats: Default::default(),
     };
     Ok(Some(Backup { summary, shards }))
 }

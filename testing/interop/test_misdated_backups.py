@@ -1,0 +1,69 @@
+"""A backup, and any cluster that is restored from it, refuse the times that were misdated."""
+
+import subprocess
+from datetime import UTC, datetime, timedelta
+from pathlib import Path
+
+import httpx
+
+from harness import PATIENCE, ROOT, Cluster, eventually
+from test_backup import KEYS, meridian, refusal
+from test_restore import restored, write
+
+
+def stepped_date(steps: Path) -> dict[str, str]:
+    """The environment of a node whose date is ahead by a second for each byte of `steps`."""
+    library, source = steps.with_suffix(".so"), ROOT / "crates/cli/tests/processes/stepped_date.c"
+    subprocess.run(["cc", "-shared", "-fPIC", "-o", library, source], check=True)
+    return {"LD_PRELOAD": str(library), "STEPS": str(steps)}
+
+
+def now(plus: int = 0) -> str:
+    return (datetime.now(UTC) + timedelta(seconds=plus)).isoformat()
+
+
+def position_at(cluster: Cluster, time: str) -> int | None:
+    """`None` if that time is in doubt."""
+
+    def attempt() -> httpx.Response | None:
+        body = {"entities": KEYS, "at_time": time}
+        answer = httpx.post(f"{cluster.url()}/v1/read", json=body, timeout=PATIENCE)
+        return answer if answer.is_success or "has jumped" in answer.text else None
+
+    position: int | None = eventually("the log has passed it", attempt).json().get("position")
+    return position
+
+
+def test_misdated_times_are_refused_after_any_number_of_restores(tmp_path: Path) -> None:
+    steps = tmp_path / "steps"
+    with Cluster.alone(tmp_path / "old", env=stepped_date(steps)) as old:
+        first, before = write(old, 0), now()
+        # The doubt begins 5 s before the step back.
+        assert position_at(old, now(plus=7)) == first
+        steps.write_bytes(bytes(20))
+        write(old, 1)
+        misdated = now()
+        steps.write_bytes(b"")
+        write(old, 2)
+        new = restored(old, tmp_path / "1")
+    for generation in "23":
+        words = "restore", "--from", new.dir.parent / "backup", "--dir", new.dir.parent / "past"
+        assert "has jumped" in refusal(*words, "--at-time", misdated)
+        assert meridian(*words, "--at-time", before)["restored_through"] == first
+        with new as old:
+            assert [position_at(old, time) for time in (before, misdated)] == [first, None]
+            new = restored(old, tmp_path / generation)
+
+
+def test_a_restore_from_before_a_leap_leaves_its_doubt_behind(tmp_path: Path) -> None:
+    steps = tmp_path / "steps"
+    with Cluster.alone(tmp_path / "old", env=stepped_date(steps)) as old:
+        old.run("retention", "set", "1d")
+        first = write(old, 0)
+        steps.write_bytes(bytes(3_600))
+        write(old, 1)
+        steps.write_bytes(b"")
+        write(old, 2)
+        assert "retention deletes no more" in str(old.run("status")["findings"])
+        with restored(old, tmp_path / "new", "--at", first) as new:
+            assert write(new, 3) == position_at(new, now())
