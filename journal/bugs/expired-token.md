@@ -17,3 +17,9 @@ A lone node that *starts* with a date that is behind has nothing to tell it so, 
 
 ## Cost
 A lone node that started with its date ahead ends tokens early by that much, even after the date is corrected, until it is restarted. Its refusal says so.
+
+## What is left
+A lone node that stops at noon, and starts a day later with its date at noon, has the disk and the clocks of one that restarted at once. The second must take a token that lasts until one o'clock, so the first does too. No fix exists for that.
+
+A date that is behind the log's own time does show. But so does one that was ahead and has been set right across a restart, and refusing there would lock out every token, the operator's too, for as long as the lead.
+`test_nor_does_one_that_is_started_with_its_date_behind`, in `testing/interop/test_privacy.py`, is expected to fail.

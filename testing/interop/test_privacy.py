@@ -15,12 +15,15 @@ import httpx
 import pytest
 from meridian import Client
 
-from harness import BINARY, PATIENCE, ROOT, Cluster, Process, eventually
+from harness import BINARY, PATIENCE, Cluster, Process, eventually
+from test_misdated_backups import stepped_date
 from test_nodes import free_machine
 
 
 class Secured(Cluster):
     """A secured cluster of one node."""
+
+    process: Process
 
     def __init__(self, folder: Path, machine: str) -> None:
         self.dir, self.file, self.address = folder, folder / "cluster.toml", machine
@@ -47,17 +50,15 @@ def secured(folder: Path, env: dict[str, str] | None = None) -> Iterator[Secured
     with free_machine() as machine:
         node = Secured(folder, machine)
         words = ["--cluster", node.file, "--node", "east-1", "--dir", folder / "east-1"]
-        with Process([BINARY, "start", *words], folder / "east-1.log", env=env):
+        with Process([BINARY, "start", *words], folder / "east-1.log", env=env) as node.process:
             node.run("init", "--found")
             yield node
 
 
 def test_a_lone_node_whose_date_is_set_back_takes_no_expired_token(tmp_path):
-    library, steps = tmp_path / "date.so", tmp_path / "steps"
-    source = ROOT / "crates/cli/tests/processes/stepped_date.c"
-    subprocess.run(["cc", "-shared", "-fPIC", "-o", library, source, "-ldl"], check=True)
+    steps = tmp_path / "steps"
     steps.write_bytes(bytes(3_600))
-    with secured(tmp_path, {"LD_PRELOAD": str(library), "STEPS": str(steps)}) as node:
+    with secured(tmp_path, stepped_date(steps)) as node:
         expired, good = node.token("--valid", "30m"), node.token("--valid", "2h")
         assert node.status_of_a_read(expired) == 401
         steps.write_bytes(bytes(36_000))
@@ -65,6 +66,24 @@ def test_a_lone_node_whose_date_is_set_back_takes_no_expired_token(tmp_path):
         steps.write_bytes(b"")
         eventually("the brief leap is forgotten", lambda: node.status_of_a_read(good) == 200)
         assert node.status_of_a_read(expired) == 401
+
+
+class TookExpiredToken(AssertionError):
+    pass
+
+
+@pytest.mark.xfail(strict=True, raises=TookExpiredToken, reason="expired-token")
+def test_nor_does_one_that_is_started_with_its_date_behind(tmp_path: Path) -> None:
+    steps = tmp_path / "steps"
+    steps.write_bytes(bytes(3_600))
+    with secured(tmp_path, stepped_date(steps)) as node:
+        expired, good = node.token("--valid", "30m"), node.token("--valid", "2h")
+        assert node.status_of_a_read(expired) == 401
+        steps.write_bytes(b"")
+        node.process.restart().until_logged("serves clients", 2)
+        eventually("it serves", lambda: node.status_of_a_read(good) == 200)
+        if node.status_of_a_read(expired) != 401:
+            raise TookExpiredToken
 
 
 def test_a_backups_folder_is_as_private_as_a_nodes(tmp_path):
