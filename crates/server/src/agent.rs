@@ -27,7 +27,7 @@ pub(crate) async fn run(supervisor: &mut Supervisor, repair_after: Duration) -> 
     let mut agent = Agent::new(admin.index, BootId(rand::random()), repair_after, clock.now());
     let (inbox, mut items) = (&admin.transport.local.agent, Vec::new());
     let (mut roles, mut effects) = (Vec::new(), Vec::new());
-    while admin.cluster().membership(admin.index) != Membership::Removed {
+    while !supervisor.is_saved || admin.cluster().membership(admin.index) != Membership::Removed {
         let _ = timeout_at(clock.deadline(agent.wake_at()), inbox.arrival()).await;
         inbox.take(&mut items);
         let messages = Vec::from_iter(items.drain(..).filter_map(|item| match item {
@@ -47,7 +47,9 @@ pub(crate) async fn run(supervisor: &mut Supervisor, repair_after: Duration) -> 
             disk: lock(&admin.disk_use).clone(),
             ..NodeReport::default()
         };
-        agent.step(now, (&admin.cluster(), own), messages, &mut effects);
+        let retries_saving = !supervisor.is_saved && now >= agent.wake_at();
+        let step = if supervisor.is_saved { Agent::step } else { Agent::step_unsaved };
+        step(&mut agent, now, (&admin.cluster(), own), messages, &mut effects);
         admin.is_confirmed.store(agent.is_confirmed(), Ordering::Release);
         publish_impasses(&admin, &agent);
         for effect in effects.drain(..) {
@@ -61,6 +63,9 @@ pub(crate) async fn run(supervisor: &mut Supervisor, repair_after: Duration) -> 
                 AgentEffect::Amend(hub, amendment) => _ = admin.offer(hub, Input::Amend(amendment)),
                 AgentEffect::Discard(role) => supervisor.discard(role).await?,
             }
+        }
+        if retries_saving {
+            supervisor.save().await?;
         }
     }
     tracing::warn!("this node has been removed from its cluster, so it stops");

@@ -9,6 +9,7 @@ use meridian_api::trust::Keyring;
 use meridian_model::cluster::RoleName;
 use meridian_model::{Cluster, Peer};
 use meridian_protocol::Input;
+use meridian_storage::space::is_full;
 use meridian_storage::volume::open_file_limit;
 use meridian_stores::Recipes;
 use meridian_stores::postgres::PgShard;
@@ -41,6 +42,8 @@ pub(crate) struct Supervisor {
     pub(crate) admin: Arc<Admin>,
     pub(crate) clock: NodeClock,
     pub(crate) folder: Arc<NodeFolder>,
+    /// False while there is no room to save the configuration that the node has adopted.
+    pub(crate) is_saved: bool,
     /// The folders of roles that are no longer placed here.
     leftovers: BTreeSet<RoleName>,
     deletions: BTreeMap<RoleName, JoinHandle<()>>,
@@ -76,6 +79,7 @@ impl Supervisor {
             admin: Admin::new(index, version, transport, metrics, Arc::clone(&folder.space)),
             clock,
             folder,
+            is_saved: true,
             leftovers: BTreeSet::new(),
             deletions: BTreeMap::new(),
             immovable: BTreeSet::new(),
@@ -88,7 +92,8 @@ impl Supervisor {
             held_back,
             clients: ClientPort::new(clients, console, cores)?,
         };
-        supervisor.start_roles(&resources, folders)?;
+        supervisor.note_leftovers(folders);
+        supervisor.start_roles(&resources)?;
         Ok(supervisor)
     }
 
@@ -128,16 +133,27 @@ impl Supervisor {
                 self.begin_deleting(role.into()).await??;
             }
         }
-        let editions = cluster.editions();
+        self.save().await
+    }
+
+    /// Tries once to save the adopted configuration. If there is room, it starts the new roles.
+    pub(crate) async fn save(&mut self) -> Result<()> {
+        let (cluster, folder) = (self.admin.cluster(), Arc::clone(&self.folder));
+        let (editions, index) = (cluster.editions(), self.admin.index);
+        let resources = resources(&cluster, index, self.cores, &folder);
         let save = move || {
-            folder
-                .save_configuration(&cluster, admin.index)
-                .map(|()| folder.role_folders(&cluster, admin.index))
+            (folder.save_configuration(&cluster, index), folder.role_folders(&cluster, index))
         };
-        let folders = spawn_blocking(save).await?.context("cannot save the configuration")?;
+        let (saved, folders) = spawn_blocking(save).await?;
+        self.note_leftovers(folders);
+        self.is_saved = !saved.as_ref().is_err_and(is_full);
+        if !self.is_saved {
+            return Ok(());
+        }
+        saved.context("cannot save the configuration")?;
         editions.enforce()?;
         self.log_pool.replace(resources.log_pool());
-        self.start_roles(&resources, folders)
+        self.start_roles(&resources)
     }
 
     /// A folder that cannot be renamed stays a leftover, so the steward orders this again.
@@ -177,15 +193,15 @@ impl Supervisor {
         Ok(renamed.with_context(|| format!("cannot rename the old folder of {role}, to delete it")))
     }
 
-    fn start_roles(
-        &mut self,
-        resources: &NodeResources,
-        folders: BTreeSet<RoleName>,
-    ) -> Result<()> {
-        let Admin { index, transport, metrics, .. } = &*self.admin;
-        let (layout, folder) = (self.admin.layout(), &self.folder);
+    fn note_leftovers(&mut self, folders: BTreeSet<RoleName>) {
+        let cluster = self.admin.cluster();
         self.leftovers = folders;
-        self.leftovers.retain(|role| !layout.cluster.nodes()[*index].roles.contains(role));
+        self.leftovers.retain(|role| !cluster.nodes()[self.admin.index].roles.contains(role));
+    }
+
+    fn start_roles(&mut self, resources: &NodeResources) -> Result<()> {
+        let Admin { transport, metrics, .. } = &*self.admin;
+        let (layout, folder) = (self.admin.layout(), &self.folder);
         if self.running.len() < layout.inboxes.len() && resources.most_memory() > resources.memory {
             let (worst, has) = (resources.most_memory() >> 20, resources.memory >> 20);
             tracing::warn!(

@@ -17,7 +17,7 @@ use serde::{Deserialize, Serialize};
 use crate::census::Census;
 use crate::confirmation::{Attestation, Confirmation};
 use crate::moves::Situation;
-use crate::news::News;
+use crate::news::{News, Witnesses};
 use crate::steward::Steward;
 use crate::{Impasse, LINGER, NodeReport};
 
@@ -84,6 +84,7 @@ pub struct Agent {
     steward: Steward,
     /// At the last step.
     version: Version,
+    witnesses: Witnesses,
     confirmation: Confirmation,
     is_confirmed: bool,
     last_polled: Instant,
@@ -101,6 +102,7 @@ impl Agent {
             census,
             steward,
             version: Version::default(),
+            witnesses: Witnesses::default(),
             confirmation: Confirmation::default(),
             is_confirmed: false,
             last_polled: now,
@@ -149,6 +151,25 @@ impl Agent {
         }
     }
 
+    /// In place of [`Agent::step`], while the node has no room to save `cluster`. A report promises that
+    /// its version is saved, so it gives none. It still hears of whatever may make room.
+    pub fn step_unsaved(
+        &mut self,
+        now: Instant,
+        (cluster, own): (&Cluster, NodeReport),
+        messages: Vec<(usize, NodeMessage)>,
+        effects: &mut Vec<AgentEffect>,
+    ) {
+        self.next_round = now.next_beat(QUICK_POLL);
+        for (from, message) in messages {
+            let message = match message {
+                NodeMessage::Poll { version, .. } => NodeMessage::Has(version),
+                other => other,
+            };
+            self.receive(now, (cluster, &own), (from, message), effects);
+        }
+    }
+
     pub fn wake_at(&self) -> Instant {
         self.next_round
     }
@@ -193,7 +214,10 @@ impl Agent {
             NodeMessage::Configuration(theirs) => {
                 let Ok(theirs) = Cluster::configured(*theirs) else { return };
                 let log = own.roles.iter().find_map(|hub| hub.logged.filter(|_| hub.is_registered));
-                match News::judge(cluster, ((from != self.me).then_some(from), theirs), log) {
+                let hub = self.hub(cluster).and_then(|hub| own.role(hub));
+                self.witnesses.is_any_believed = hub.is_some_and(|it| it.is_empty);
+                let sender = (from != self.me).then_some(from);
+                match News::judge(cluster, (sender, theirs), log, &mut self.witnesses) {
                     News::Adopt(it) => effects.push(AgentEffect::Adopt(it.into())),
                     News::Lost => {
                         let again = Amendment { expects: cluster.version(), changes: Vec::new() };

@@ -119,13 +119,31 @@ fn a_recall_and_a_change_that_cross_both_hold_whichever_comes_first() {
     }
 }
 
-/// A known issue: `journal/bugs/later-configuration-spreads.md`.
 #[test]
-#[should_panic(expected = "it took the lost configuration")]
 fn a_hub_that_a_lost_change_placed_does_not_spread_that_before_the_log_goes_on() {
     let queue = Change::Queue { role: HUB, to: SPARE, is_repair: false };
     let lost = changed(&changed(&founded(), &[SHORTEN, queue]), &[HUB; 4].map(Change::Advance));
     let mut put_back = TestNode::new(1, &founded());
     put_back.hear(SPARE, NodeMessage::of(&lost));
     assert_eq!(put_back.cluster.retention(), None, "it took the lost configuration");
+}
+
+#[test]
+fn hubs_that_have_moved_are_believed_together_or_by_a_node_whose_hub_is_empty() {
+    let (name, api, peer) = ("later".into(), "api".into(), "peer".into());
+    let later = NodeConfig { name, api, peer, region: "east".into(), ..Default::default() };
+    let mut moved = changed(&founded(), &[Change::Admit(later.into())]);
+    for (role, to) in [(HUB, SPARE), (HUB.in_lane(Lane(1)), SPARE + 1)] {
+        moved = changed(&moved, &[Change::Queue { role, to, is_repair: false }]);
+        moved = changed(&moved, &[role; 4].map(Change::Advance));
+    }
+    let mut put_back = TestNode::new(2, &founded());
+    for (from, is_believed) in [(SPARE, false), (SPARE, false), (SPARE + 1, true)] {
+        put_back.hear(from, NodeMessage::of(&moved));
+        assert_eq!(put_back.cluster.version() == moved.version(), is_believed);
+    }
+    let mut emptied = TestNode::new(2, &founded());
+    emptied.roles.push(RoleReport { is_empty: true, ..running(HUB.in_lane(Lane(2)), false) });
+    emptied.hear(SPARE, NodeMessage::of(&moved));
+    assert_eq!(emptied.cluster.version(), moved.version());
 }

@@ -54,6 +54,8 @@ pub(crate) struct StageWatch {
     /// When the old holder was first known to have stopped, or to be absent.
     stopped: Option<Instant>,
     barrier: Option<Barrier>,
+    /// The most that a draining replica's group is known to have committed, and since when.
+    committed: (Index, Instant),
 }
 
 #[derive(Clone, Copy)]
@@ -73,7 +75,8 @@ impl Situation<'_> {
 
 impl StageWatch {
     pub(crate) fn new(subject: Move, now: Instant, version: Version) -> Self {
-        Self { subject, since: now, version, was_whole: now, stopped: None, barrier: None }
+        let (stopped, barrier, committed) = (None, None, (Index::default(), now));
+        Self { subject, since: now, version, was_whole: now, stopped, barrier, committed }
     }
 
     /// `planned` is the cluster with the decisions so far.
@@ -82,6 +85,12 @@ impl StageWatch {
         let is_whole = self.survivors(cluster).all(|peer| census.is_refilled(cluster, peer));
         if is_whole {
             self.was_whole = now;
+        }
+        let groups =
+            self.survivors(cluster).filter_map(|it| census.role(cluster, it)?.groups.first());
+        if let Some(most) = groups.map(|it| it.committed).max().filter(|it| *it != self.committed.0)
+        {
+            self.committed = (most, now);
         }
         let can_go_back = census.report(it.from).is_some();
         let is_unwanted = cluster.membership(it.to) != Membership::Member
@@ -109,6 +118,12 @@ impl StageWatch {
             (Some(store), Some(barrier)) => Decision::AwaitSave(store, barrier.fold.next()),
             _ => Decision::Wait,
         }
+    }
+
+    /// Whether the group has committed nothing without its draining replica, for all the probes. The others
+    /// may look sound, though one's disk hangs or they cannot reach each other.
+    pub(crate) fn has_stalled_its_group(&self, now: Instant) -> bool {
+        self.subject.has_stopped_a_replica() && now - self.committed.1 >= PATIENCE
     }
 
     /// Whether the new node may have all that is left of a shard. An earlier try may have filled it, so
@@ -150,6 +165,7 @@ impl StageWatch {
             || (self.role(at, role).is_some_and(|it| it.is_empty)
                 && self.survivors(at.cluster).chain([role]).any(is_lost));
         at.census.silence(to) >= PATIENCE
+            || self.has_stalled_its_group(at.now)
             || (lacks_a_voter && at.now - self.was_whole >= WITHOUT_QUORUM)
     }
 

@@ -3,8 +3,10 @@
 //! A higher version is not enough. When every hub has been put back to an earlier disk, a node that was
 //! not still has the changes that the log has lost, and must not bring them back.
 
-use meridian_model::Cluster;
+use std::collections::BTreeMap;
+
 use meridian_model::cluster::{RoleName, Version};
+use meridian_model::{Cluster, Peer};
 use meridian_protocol::status::LoggedConfiguration;
 
 use crate::recall;
@@ -23,11 +25,10 @@ impl News {
         own: &Cluster,
         (sender, theirs): (Option<usize>, Cluster),
         log: Option<LoggedConfiguration>,
+        witnesses: &mut Witnesses,
     ) -> Self {
-        let has_hub = |node: usize| {
-            theirs.nodes().get(node).is_some_and(|it| it.roles.contains(&RoleName::Hub))
-        };
-        let (version, is_from_a_hub) = (theirs.version(), sender.is_none_or(has_hub));
+        let version = theirs.version();
+        let is_from_a_hub = sender.is_none_or(|sender| witnesses.hear(own, (sender, &theirs)));
         let adopted = if theirs.config_hash() != own.config_hash() {
             None
         } else if version <= own.version() {
@@ -42,6 +43,32 @@ impl News {
             is_from_a_hub.then_some(theirs)
         };
         adopted.map_or(Self::None, |it| Self::Adopt(it.into()))
+    }
+}
+
+/// The last version that each hub's node has sent.
+#[derive(Debug, Default)]
+pub(crate) struct Witnesses {
+    sent: BTreeMap<usize, Version>,
+    /// The node's hub has no log, so its own configuration says nothing against any other.
+    pub(crate) is_any_believed: bool,
+}
+
+impl Witnesses {
+    /// Whether the sender's word will do. If only `theirs` gives it a hub, a lost change may have done so,
+    /// and the operator had no cause to put it back. Most of its region's hubs must then say the same.
+    fn hear(&mut self, own: &Cluster, (sender, theirs): (usize, &Cluster)) -> bool {
+        let is_hub = |role: &Peer| matches!(role, Peer::Hub { .. });
+        let hub_in =
+            |it: &Cluster| it.peers().filter(is_hub).find(|hub| it.host(*hub) == Some(sender));
+        let Some(hub) = hub_in(theirs) else { return false };
+        self.sent.insert(sender, theirs.version());
+        let hosts = theirs.holders(hub.region(), RoleName::Hub).filter_map(|it| theirs.host(it));
+        let agreeing = hosts.filter(|host| self.sent.get(host) == Some(&theirs.version()));
+        self.is_any_believed
+            || hub_in(own).is_some()
+            || own.eventual_roles(sender).any(|role| is_hub(&role))
+            || 2 * agreeing.count() > theirs.lanes().len()
     }
 }
 

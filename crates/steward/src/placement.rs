@@ -62,7 +62,8 @@ impl Placement {
             let mut targets = Vec::from_iter(self.cluster.nodes_in(role.region()));
             targets.retain(|to| *to != node && (has_data(role) || !self.is_hubs_own(*to)));
             targets.sort_by_cached_key(|to| {
-                (self.is_hubs_own(*to), self.shares_zone(role, *to), self.load(*to, weight(role)))
+                let (is_taken, load) = (self.is_hubs_own(*to), self.load(*to, weight(role)));
+                (self.gives_up_a_zone(role, *to), is_taken, self.shares_zone(role, *to), load)
             });
             let queued = self.queue(role, &targets);
             outcome = outcome.and(if has_data(role) { queued } else { Ok(()) });
@@ -214,7 +215,13 @@ impl Placement {
     }
 
     fn may_take(&self, role: Peer, to: usize) -> Result<(), ChangeError> {
-        self.cluster.may_move(role, to)?;
+        let from = self.cluster.may_move(role, to)?;
+        // A second copy in one zone is better than a dead one in another.
+        if self.gives_up_a_zone(role, to) && !self.absent.contains(&from) {
+            let (name, role) = (&self.cluster.nodes()[to].name, RoleName::from(role));
+            let why = format!("{name} is not in a zone apart from the other copies of {role}");
+            return Err(ChangeError::Refused(why));
+        }
         self.has_room(to, self.sizes.get(&role.into()).copied().unwrap_or(0))
     }
 
@@ -268,10 +275,19 @@ impl Placement {
         roles.map(RoleName::from).eq([RoleName::Hub])
     }
 
-    /// Whether another holder of the role is in the node's zone.
+    /// Whether a store's move would leave its shard in fewer zones. [`Cluster::may_move`] sees to replicas.
+    fn gives_up_a_zone(&self, role: Peer, to: usize) -> bool {
+        matches!(role, Peer::Store { .. })
+            && self.cluster.postgres(role).is_none()
+            && self.shares_zone(role, to)
+            && self.cluster.host(role).is_some_and(|from| !self.shares_zone(role, from))
+    }
+
+    /// Whether another holder of the role has its folder in the node's zone.
     fn shares_zone(&self, role: Peer, node: usize) -> bool {
         let zone = |node: usize| self.cluster.nodes()[node].zone.as_ref();
         let others = self.cluster.holders(role.region(), role.into()).filter(|it| *it != role);
+        let others = others.filter(|it| self.cluster.postgres(*it).is_none());
         let mut zones = others.filter_map(|other| zone(self.cluster.eventual_host(other)?));
         zones.any(|other| Some(other) == zone(node))
     }

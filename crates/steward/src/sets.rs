@@ -20,11 +20,28 @@ pub(crate) struct SetWatch {
     barrier: Option<FoldNumber>,
     /// When every copy of the set had last reported.
     all_reported: Instant,
+    /// When none of its nodes was last low on space.
+    had_room: Instant,
 }
 
 impl SetWatch {
     pub(crate) fn new(at: Situation<'_>) -> Self {
-        Self { version: at.cluster.version(), barrier: None, all_reported: at.now }
+        Self {
+            version: at.cluster.version(),
+            barrier: None,
+            all_reported: at.now,
+            had_room: at.now,
+        }
+    }
+
+    /// Whether one of its nodes has long had no room to spare. No build is planned on such a node, since
+    /// the roles that serve there stop once it is full.
+    pub(crate) fn has_run_out_of_room(&mut self, at: Situation<'_>, set: &ShardSet) -> bool {
+        let disk = |copy| at.census.report(at.cluster.host(copy)?)?.disk.as_ref();
+        if at.cluster.copies_in(set).filter_map(disk).all(|disk| disk.spare_bytes > 0) {
+            self.had_room = at.now;
+        }
+        at.now - self.had_room >= at.repair_after
     }
 
     pub(crate) fn is_over(
@@ -72,6 +89,13 @@ impl SetWatch {
         }
         heirs.iter().all(|heir| heir.is_some_and(|it| it.is_refilled && it.kept > barrier))
     }
+}
+
+/// Whether some shard is known to have no whole copy in the region.
+pub(crate) fn lacks_a_shard(at: Situation<'_>, (set, region): (&ShardSet, Region)) -> bool {
+    let Situation { cluster, census, .. } = at;
+    let is_held = |shard| cluster.holders(region, shard).any(|it| census.is_refilled(cluster, it));
+    census.all_report(|_, _| true) && !set.roles().all(is_held)
 }
 
 /// Under a load that leaves every copy behind, the new ones need only be as good as the slowest old one.

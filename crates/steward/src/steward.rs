@@ -6,12 +6,12 @@ use std::fmt;
 use std::time::Duration;
 
 use meridian_model::cluster::{Change, Membership, Move, RoleName, SetStage, Version};
-use meridian_model::{FoldNumber, Instant, Region, StoreKind};
+use meridian_model::{Edition, FoldNumber, Instant, Peer, Region, StoreKind};
 use serde::{Deserialize, Serialize};
 
 use crate::moves::{Decision, Situation, StageWatch};
 use crate::placement::has_data;
-use crate::sets::SetWatch;
+use crate::sets::{SetWatch, lacks_a_shard};
 use crate::{NodeMessage, Placement};
 
 /// If more than one in so many of a region's nodes are silent, and more than one, the cause is
@@ -51,6 +51,8 @@ pub(crate) struct Steward {
     version: Version,
     /// Since when it has been proposing to give a draining replica back.
     recalling_since: Option<Instant>,
+    /// When each replica's drain last stalled its group. The next try may stall it again, so it is put off.
+    stalls: BTreeMap<Peer, Instant>,
     pub(crate) impasses: Vec<Impasse>,
 }
 
@@ -68,6 +70,7 @@ impl Steward {
             at.census.last_reports().filter_map(|(node, it)| Some((node, it.disk.as_ref()?)));
         let mut plan = Placement::new(at.cluster, at.census.silences().into_keys(), disks);
         let recalling_since = self.recalling_since.take().unwrap_or(at.now);
+        self.stalls.retain(|_, since| at.now - *since < at.repair_after);
         for stage in &mut self.stages {
             let Move { role, from, to, .. } = stage.subject;
             let is_repair = stage.subject.is_repair || at.is_dead(from);
@@ -77,10 +80,18 @@ impl Steward {
                     orders.push((to, NodeMessage::Save(store, fold)));
                     continue;
                 }
+                Decision::Advance
+                    if !stage.subject.has_begun() && self.stalls.contains_key(&role) =>
+                {
+                    continue;
+                }
                 Decision::Advance => vec![Change::Advance(role)],
                 Decision::Retry => {
                     if stage.subject.has_stopped_a_replica() {
                         self.recalling_since = Some(recalling_since);
+                    }
+                    if stage.has_stalled_its_group(at.now) {
+                        self.stalls.insert(role, at.now);
                     }
                     vec![Change::Abandon(role), Change::Queue { role, to, is_repair }]
                 }
@@ -106,11 +117,20 @@ impl Steward {
         orders: &mut Vec<(usize, NodeMessage)>,
     ) -> Vec<Change> {
         let (mut known, mut changes) = (std::mem::take(&mut self.sets), Vec::new());
-        for set in at.cluster.changing_sets().filter(|set| !set.passed.contains(&region)) {
+        for set in at.cluster.changing_sets() {
             let key @ (first, _) = (RoleName::Store(set.kind, set.first), set.stage);
             let mut watch = known.remove(&key).unwrap_or(SetWatch::new(at));
-            if watch.is_over(at, (set, region), orders) {
-                changes.push(Change::Pass(first, region));
+            let is_building = set.stage == SetStage::Building;
+            if is_building && watch.has_run_out_of_room(at, set) {
+                changes.push(Change::AbandonSet(set.kind));
+            } else if !set.passed.contains(&region) {
+                let is_over = watch.is_over(at, (set, region), orders);
+                changes.extend(is_over.then_some(Change::Pass(first, region)));
+            } else if is_building
+                && at.cluster.editions().written >= Edition::SECOND
+                && lacks_a_shard(at, (set, region))
+            {
+                changes.push(Change::WithdrawPass(first, region));
             }
             self.sets.insert(key, watch);
         }
@@ -197,6 +217,12 @@ fn order_discards(at: Situation<'_>, region: Region, orders: &mut Vec<(usize, No
                 orders.push((node, NodeMessage::Discard(cluster.version(), role)));
             }
         }
+    }
+    // A node with no room to save the configuration reports nothing, but hears orders.
+    for (node, last) in census.last_reports().filter(|(node, _)| census.is_absent(*node)) {
+        let folders = last.roles.iter().map(|it| it.peer.into()).chain(last.leftovers.clone());
+        let needless = folders.filter(|role| is_abandoned_and_needless(at, region, *role));
+        orders.extend(needless.map(|role| (node, NodeMessage::Discard(cluster.version(), role))));
     }
 }
 

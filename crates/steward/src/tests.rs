@@ -5,7 +5,7 @@ mod waits;
 use std::time::Duration;
 
 use meridian_model::cluster::{Change, ClusterFile, NodeConfig, RoleName, Stage};
-use meridian_model::{Cluster, ClusterId, Instant, Peer, Region, StoreKind};
+use meridian_model::{Cluster, ClusterId, Instant, Peer, Region, Shard, StoreKind};
 
 use crate::census::Census;
 use crate::moves::Situation;
@@ -75,6 +75,31 @@ fn a_node_is_given_no_more_than_its_disk_can_take() {
     assert_eq!(bequeath(full.folders.len()), Ok(()));
     let refusal = bequeath(full.folders.len() - 1).unwrap_err().to_string();
     assert!(refusal.contains("spare-0 would need"), "{refusal}");
+}
+
+#[test]
+fn only_a_repair_leaves_a_shard_in_fewer_zones() {
+    let mut file = ClusterFile::compact(ClusterId(1), &["east"], 3, 1);
+    let stores = StoreKind::ALL.map(|kind| RoleName::Store(kind, Shard(0)));
+    file.nodes.iter_mut().for_each(|node| node.roles.retain(|role| !stores.contains(role)));
+    for (name, roles) in [("a1", &stores[..]), ("b1", &stores), ("a2", &[]), ("a3", &[])] {
+        let (zone, region, roles) = (Some(name[..1].into()), "east".into(), roles.into());
+        file.nodes.push(NodeConfig {
+            name: name.into(),
+            zone,
+            region,
+            roles,
+            ..Default::default()
+        });
+    }
+    let cluster = Cluster::new(file).unwrap();
+    let [b1, a2, a3] = ["b1", "a2", "a3"].map(|name| cluster.node_named(name).unwrap());
+    let mut plan = Placement::new(&cluster, [], []);
+    plan.fill(&[a2, a3]);
+    assert_eq!(plan.cluster.eventual_roles(b1).count(), stores.len());
+    let refusal = Placement::new(&cluster, [], []).bequeath(b1, a2).unwrap_err().to_string();
+    assert!(refusal.contains("a2 is not in a zone apart"), "{refusal}");
+    assert_eq!(Placement::new(&cluster, [b1], []).bequeath(b1, a2), Ok(()));
 }
 
 fn situation<'a>(now: Instant, cluster: &'a Cluster, census: &'a Census) -> Situation<'a> {

@@ -145,19 +145,17 @@ async fn what_cannot_be_built_is_refused_before_anything_changes() {
 #[cfg(target_os = "linux")]
 #[tokio::test]
 async fn a_node_with_no_room_to_save_the_configuration_deletes_abandoned_shards() {
-    abandon_on_a_full_disk(None, crate::support::TIMEOUT).await;
+    abandon_on_a_full_disk(None).await;
 }
 
-// Known issue: abandon-never-frees-a-full-disk.
 #[cfg(target_os = "linux")]
 #[tokio::test]
-#[should_panic(expected = "the full node keeps the abandoned shard")]
 async fn a_node_with_no_room_to_save_an_earlier_change_deletes_abandoned_shards() {
-    abandon_on_a_full_disk(Some("retention set 90d"), crate::support::TIMEOUT / 6).await;
+    abandon_on_a_full_disk(Some("retention set 90d")).await;
 }
 
 #[cfg(target_os = "linux")]
-async fn abandon_on_a_full_disk(earlier_change: Option<&str>, patience: std::time::Duration) {
+async fn abandon_on_a_full_disk(earlier_change: Option<&str>) {
     use meridian_model::cluster::{Change, SetPlan};
     use meridian_model::{Cluster, StoreKind};
 
@@ -195,8 +193,13 @@ async fn abandon_on_a_full_disk(earlier_change: Option<&str>, patience: std::tim
     }
     complete(demo.root.path(), "reshard --abandon").await;
     until("central-1", false).await;
-    let freed = tokio::time::timeout(patience, until("east-1", false)).await;
-    freed.expect("the full node keeps the abandoned shard");
+    until("east-1", false).await;
+    std::fs::remove_file(demo.root.path().join("full")).unwrap();
+    let has_saved = async || {
+        let saved = meridian_server::saved_configuration(&demo.path("east-1")).unwrap()?;
+        saved.building(kind).is_none().then_some(())
+    };
+    eventually("the node saves once it has room", has_saved).await;
 }
 
 #[tokio::test]

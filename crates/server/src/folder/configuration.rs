@@ -47,13 +47,12 @@ impl NodeFolder {
         if cluster.version() == Version::default() || fs::read(&path).is_ok_and(|it| it == sealed) {
             return Ok(());
         }
-        self.space.retry_until_space(|| {
-            let saved = write_durably(&path, &sealed);
-            if saved.as_ref().is_err_and(is_full) {
-                self.delete_abandoned(cluster, node);
-            }
-            saved
-        })
+        let saved = write_durably(&path, &sealed);
+        if saved.as_ref().is_err_and(is_full) {
+            self.space.ran_out();
+            self.delete_abandoned(cluster, node);
+        }
+        saved
     }
 
     /// The roles that have a folder here. An operator's own may be named like one, and must never be

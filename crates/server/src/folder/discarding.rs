@@ -4,8 +4,8 @@ use std::io::ErrorKind;
 use std::path::PathBuf;
 use std::{fs, io};
 
-use meridian_model::Cluster;
 use meridian_model::cluster::RoleName;
+use meridian_model::{Cluster, StoreKind};
 use meridian_storage::volume::{FileSystem, Volume};
 
 use super::{NodeFolder, folder_name};
@@ -43,11 +43,12 @@ impl NodeFolder {
         }
     }
 
-    /// Makes room to save `cluster`, whose abandoned shards must have stopped. No steward can order
-    /// this, since the node answers none until it has saved.
+    /// Makes room to save `cluster`, whose abandoned shards must have stopped. An archive may be the last
+    /// copy, which only a steward can tell, so it waits for an order.
     pub(super) fn delete_abandoned(&self, cluster: &Cluster, node: usize) {
         for role in self.role_folders(cluster, node) {
-            if cluster.is_abandoned(role) && self.discard(role).is_ok() {
+            let is_archive = matches!(role, RoleName::Store(StoreKind::Archive, _));
+            if cluster.is_abandoned(role) && !is_archive && self.discard(role).is_ok() {
                 self.delete_discarded(|it| it == role);
             }
         }
@@ -70,10 +71,11 @@ mod tests {
     use std::path::Path;
 
     use meridian_model::ClusterId;
-    use meridian_model::cluster::ClusterFile;
+    use meridian_model::cluster::{Change, ClusterFile, SetPlan};
 
     use super::*;
     use crate::folder::Provenance;
+    use crate::folder::stamps::{ROLE_FILE, RoleOwner};
 
     fn claim(dir: &Path) -> NodeFolder {
         let cluster = Cluster::new(ClusterFile::compact(ClusterId(1), &["east"], 3, 1)).unwrap();
@@ -84,6 +86,25 @@ mod tests {
     fn a_folder_that_somebody_has_deleted_counts_as_discarded() {
         let dir = tempfile::tempdir().unwrap();
         claim(dir.path()).discard(RoleName::Hub).unwrap();
+    }
+
+    #[test]
+    fn a_full_node_deletes_no_abandoned_archive_by_itself() {
+        let dir = tempfile::tempdir().unwrap();
+        let folder = claim(dir.path());
+        let mut cluster =
+            Cluster::new(ClusterFile::compact(ClusterId(1), &["east"], 3, 1)).unwrap();
+        for kind in StoreKind::ALL {
+            let plan = SetPlan { kind, attributes: Default::default(), hosts: vec![[0].into()] };
+            cluster.apply(&Change::Build(plan.into())).unwrap();
+            let copy = cluster.copies_in(cluster.eventual_set(kind)).next().unwrap();
+            fs::create_dir(folder.of(copy)).unwrap();
+            fs::write(folder.of(copy).join(ROLE_FILE), RoleOwner::of(&cluster, copy).stamp())
+                .unwrap();
+            cluster.apply(&Change::AbandonSet(kind)).unwrap();
+            folder.delete_abandoned(&cluster, 0);
+            assert_eq!(folder.of(copy).exists(), kind == StoreKind::Archive, "{kind}");
+        }
     }
 
     #[test]

@@ -100,9 +100,7 @@ fn a_planned_move_is_kept_if_the_repair_has_another_place() {
     assert_eq!([0, 1, 2].map(|lane| east.host(STRIPE, lane)), [SPARE, 1, SPARE + 1]);
 }
 
-// Known issue: drained-replica-is-not-given-back.
 #[test]
-#[should_panic(expected = "the group lacks its sound replica")]
 fn a_drained_replica_is_given_back_while_its_group_commits_nothing() {
     let (mut east, role) = (Stewarded::moving_a_replica(1), MOVING);
     let drains = (0..60).any(|_| {
@@ -116,6 +114,8 @@ fn a_drained_replica_is_given_back_while_its_group_commits_nothing() {
         survivors.for_each(|it| it.groups[0].committed = stuck_at);
     });
     assert!(!east.cluster.is_draining(role), "the group lacks its sound replica");
+    east.pass(REPAIR_AFTER, &[], |_| ());
+    assert_eq!(east.cluster.host(role), Some(SPARE));
 }
 
 #[derive(Clone, Copy, PartialEq)]
@@ -170,9 +170,7 @@ fn a_retiring_index_that_falls_silent_counts_as_read_for_a_whole_linger() {
     }
 }
 
-// Known issue: switch-to-an-unbuilt-set.
 #[test]
-#[should_panic(expected = "the east has switched to a shard that it lacks")]
 fn no_set_takes_over_while_a_region_has_lost_a_shard_that_it_had_built() {
     let file = ClusterFile::compact(ClusterId(1), &["east", "west", "north"], 3, 4);
     let (mut east, new) = Stewarded::building(&Cluster::new(file).unwrap(), StoreKind::Kv);
@@ -185,11 +183,11 @@ fn no_set_takes_over_while_a_region_has_lost_a_shard_that_it_had_built() {
     }
     let serving = east.first_serving(StoreKind::Kv);
     assert_ne!(serving, new, "the east has switched to a shard that it lacks");
+    east.pass(Duration::from_secs(10), &[], |_| ());
+    assert_eq!(east.first_serving(StoreKind::Kv), new);
 }
 
-// Known issue: builds-fill-disks.
 #[test]
-#[should_panic(expected = "the build keeps the disks full")]
 fn a_build_that_has_filled_the_disks_is_given_up() {
     let (mut east, _) = Stewarded::building(&with_spares(0), StoreKind::Kv);
     east.pass(10 * REPAIR_AFTER, &[], |report| {
@@ -197,4 +195,32 @@ fn a_build_that_has_filled_the_disks_is_given_up() {
         report.roles.iter_mut().for_each(|it| it.is_refilled = it.peer.lane().is_some());
     });
     assert!(east.cluster.building(StoreKind::Kv).is_none(), "the build keeps the disks full");
+}
+
+#[test]
+fn a_build_outlasts_disks_that_are_full_now_and_then() {
+    let (mut east, new) = Stewarded::building(&with_spares(0), StoreKind::Kv);
+    for spare_bytes in [0, 1, 0, 1, 0] {
+        east.pass(REPAIR_AFTER * 2 / 3, &[], |report| {
+            report.disk = Some(DiskUse { spare_bytes, ..DiskUse::default() });
+            report.roles.iter_mut().for_each(|it| it.is_refilled = RoleName::from(it.peer) != new);
+        });
+    }
+    assert!(east.cluster.building(StoreKind::Kv).is_some());
+}
+
+#[test]
+fn a_node_that_cannot_report_is_told_to_delete_an_abandoned_archive_only_beside_a_whole_one() {
+    let cluster = Cluster::new(ClusterFile::compact(ClusterId(1), &["east"], 3, 1)).unwrap();
+    for is_whole in [false, true] {
+        let (mut east, _) = Stewarded::building(&cluster, StoreKind::Archive);
+        let refill = |report: &mut NodeReport, is_refilled| {
+            report.roles.iter_mut().for_each(|it| it.is_refilled = is_refilled);
+        };
+        east.pass(Duration::from_secs(1), &[], |report| refill(report, false));
+        east.cluster.apply(&Change::AbandonSet(StoreKind::Archive)).unwrap();
+        let full = (east.host(east.first_serving(StoreKind::Archive), 0) + 1) % 3;
+        east.pass(Duration::from_secs(10), &[full], |report| refill(report, is_whole));
+        assert_eq!(east.discarded.is_empty(), !is_whole);
+    }
 }

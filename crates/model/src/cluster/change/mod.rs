@@ -63,6 +63,8 @@ pub enum Change {
     Build(Box<SetPlan>),
     /// Says that the stage of this shard's set is over in one region.
     Pass(RoleName, Region),
+    /// Says that a region no longer has all of this shard's set, which is being built. From edition 2.
+    WithdrawPass(RoleName, Region),
     /// Drops the set that is being built.
     AbandonSet(StoreKind),
 }
@@ -70,7 +72,14 @@ pub enum Change {
 impl Change {
     /// Whether it is safe only at the right moment, which takes the roles' reports to judge.
     pub fn is_for_stewards(&self) -> bool {
-        matches!(self, Self::Advance(_) | Self::Abandon(_) | Self::Remove(_) | Self::Pass(..))
+        matches!(
+            self,
+            Self::Advance(_)
+                | Self::Abandon(_)
+                | Self::Remove(_)
+                | Self::Pass(..)
+                | Self::WithdrawPass(..)
+        )
     }
 }
 
@@ -147,6 +156,7 @@ impl Cluster {
             }
             Change::Build(ref plan) => self.build(plan),
             Change::Pass(shard, region) => self.pass(shard, region),
+            Change::WithdrawPass(shard, region) => self.withdraw_pass(shard, region),
             Change::AbandonSet(kind) => self.abandon_set(kind),
             Change::Remove(node) => self.remove(node),
             Change::Queue { role, to, is_repair } => {

@@ -124,6 +124,16 @@ impl Cluster {
         Ok(())
     }
 
+    pub(super) fn withdraw_pass(
+        &mut self,
+        first: RoleName,
+        region: Region,
+    ) -> Result<(), ChangeError> {
+        let at = self.index_of_changing(first)?;
+        self.config.sets[at].passed.remove(&region);
+        Ok(())
+    }
+
     pub(super) fn abandon_set(&mut self, kind: StoreKind) -> Result<(), ChangeError> {
         let none = || ChangeError::Refused(format!("no {kind} shards are being built"));
         let first = RoleName::Store(kind, self.building(kind).ok_or_else(none)?.first);
