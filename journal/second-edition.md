@@ -13,12 +13,12 @@ Most fixes need no new format, and so protect a cluster before `upgrade finish`.
 
 ## A cluster file with no edition
 
-Such a file means edition 1, since 0.2.0 wrote none. So a new cluster from a hand-written file lacks those three fixes until `upgrade finish`. `meridian init` writes the key.
+Such a file means edition 1, since 0.2.0 wrote none. `meridian init` writes the key.
 
-| option | why not |
+| option | |
 |---|---|
 | Take a missing key for the newest edition | An emptied node of a 0.2.0 cluster would write new formats to old builds. |
-| Have `init --found` finish the upgrade | That is a change of configuration, which ends the cluster file's say over the nodes. A copy in PostgreSQL could then not be added. It is worth doing once [that bug](bugs/sql-cannot-be-added-later.md) is fixed. |
+| **Have `init --found` finish the upgrade** | [Chosen](bugs/new-cluster-founds-edition-1.md). It ends the cluster file's say over the nodes, so it had to wait until a copy in PostgreSQL could be [added by a command](bugs/sql-cannot-be-added-later.md). |
 
 ## Two changes without a new version
 

@@ -15,6 +15,7 @@ The steward [no longer waits](abandon-waits-for-a-dead-copy.md). A node that has
 ## Cost
 None.
 
-## Not fixed yet
-A node that is waiting to save an earlier change never hears of the abandonment. Saving beside the agent's loop would mend that, but a report promises that its version is saved, so the agent would need two versions. That was designed, and not built.
-`a_node_with_no_room_to_save_an_earlier_change_deletes_abandoned_shards` is expected to fail.
+## A node that waits to save an earlier change
+It never heard of the abandonment, since its agent stood still until the save was done. The agent now goes on hearing configurations and orders, and the node tries to save five times a second.
+It still gives no report, since that promises a saved version. Reporting both versions was rejected: every rule of a move would have had to choose between them.
+`a_node_with_no_room_to_save_an_earlier_change_deletes_abandoned_shards` shows it.

@@ -6,9 +6,18 @@ An independent test of changing machines hung one replica's syncs while another 
 ## Cause
 A replica that cannot sync still reports that it is refilled, so its group counts as whole.
 
-## Not fixed yet
-The steward could give the role back once the group's commit index has stood still. But the move is then queued again, and would drain at once beside the same disk, since the two sound replicas commit.
-A report does not say how far a replica has synced, and adding that changes a format.
+There is a second cause. The others [suspend](../second-restart.md) a replica as it drains, so it counts again only once both have synced its return.
+
+## Fix
+The steward gives the replica back once its group's commit index has stood still for 10 s. It puts the next try off for `--repair-after`, since a report does not say whose disk hangs.
 
 ## Test
-`a_drained_replica_is_given_back_while_its_group_commits_nothing`, in `crates/steward/src/tests/waits.rs`. It is expected to fail.
+`a_drained_replica_is_given_back_while_its_group_commits_nothing`, in `crates/steward/src/tests/waits.rs`.
+
+## Cost
+A group whose commits take over 10 s cannot move a replica.
+
+## Not fixed yet
+The case that showed this still acks nothing: the replica is back, and suspended. `vouch` waives a suspension only in place of a member that has stopped, since one that runs could sponsor an old disk.
+Waiving it beside a running member needs a status that says how far each has synced, that member's confirmation that it has stopped sponsoring, and the model check. That was not built.
+`vouch_lets_a_drained_replica_take_the_place_of_one_whose_disk_hangs`, in `testing/sim/src/changes/blackouts.rs`, is expected to fail.

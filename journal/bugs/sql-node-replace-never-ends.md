@@ -7,10 +7,12 @@ An independent test of PostgreSQL and S3 ran `node replace` on a SQL node, which
 A shard's row names its node, and `take_over` refuses any other, since two nodes would count as two safe copies and be one. The heir gets the same URL, and nothing hands the row over.
 
 ## Fix
-No move begins between two nodes with the same URL. `node replace` is refused and changes nothing, and a repair waits for the node and says so. Two URLs that spell one schema differently are not seen through.
-
-## Not fixed yet
-Such a node still cannot be replaced. A move runs both copies until the new one has caught up. Here the old one must stop first, and the row pass to the node that the configuration names.
+A move between two nodes with the same URL has one step, in which the copy keeps its name and changes its host. So it never counts twice, and nothing is copied.
+A node takes a row over from one that, by its configuration, has a database and no longer runs that shard. The fencing token shuts the old node out.
+Refusing such moves came first. It ended the hang, but left the node irreplaceable.
 
 ## Test
-Expected to fail: `test_a_node_that_keeps_a_copy_is_replaced`, in `testing/interop/test_postgres_upkeep.py`. `test_a_repair_leaves_a_divided_copy_healthy` passes.
+`test_a_node_that_keeps_a_copy_is_replaced`, alive and dead, and `test_a_repair_leaves_a_divided_copy_healthy`, in `testing/interop/test_postgres_upkeep.py`.
+
+## Cost
+It is refused until edition 2 is written, since a leader of 0.2.0 would run both copies. SQL stands still while the heir checks the rows. Two URLs that spell one schema differently are not seen through.

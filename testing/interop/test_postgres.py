@@ -87,7 +87,7 @@ class Small(Cluster):
 
     def describe(self, names):
         lines = [f"id = {self.id}", 'regions = ["east"]', "replicas = 1", "stripes = 2"]
-        lines += ["shards = { kv = 2, index = 2, archive = 2, stream = 2 }"]
+        lines += ["edition = 2", "shards = { kv = 2, index = 2, archive = 2, stream = 2 }"]
         for name in names:
             lines += ["[[nodes]]", *(f"{k} = {json.dumps(v)}" for k, v in self.nodes[name].items())]
         self.file.write_text("\n".join(lines))

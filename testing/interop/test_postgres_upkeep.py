@@ -5,6 +5,7 @@
 import copy
 import os
 import signal
+import subprocess
 from contextlib import ExitStack
 
 import pytest
@@ -132,35 +133,67 @@ def test_a_users_index_that_refuses_a_key_does_not_stop_the_copy(tables, stack, 
     assert follows(tables, position, is_stuck), "the copy has stopped"
 
 
-@open_bug("sql-cannot-be-added-later", "the new node is ignored")
+def join(cluster: Small, name: str, stack: ExitStack) -> str:
+    """Starts a node that waits to be added, and gives its machine."""
+    machine: str = stack.enter_context(free_machine())
+    words = ["--join", cluster.nodes["main"]["api"], "--node", name, "--dir", cluster.dir / name]
+    stack.enter_context(Process([BINARY, "start", *words], cluster.dir / f"{name}.log"))
+    return machine
+
+
 def test_a_copy_is_added_after_another_change(tables, stack, tmp_path):
     cluster = Small(tmp_path, stack, tables.url).found()
-    cluster.run("retention", "set", "30d")
-    position = write(cluster.grow())
+    position = write(cluster)
+    cluster.run("reshard", "--kv", "4")
+    machines = ",".join(join(cluster, name, stack) for name in "ab")
+    for _ in range(2):
+        cluster.run("node", "add", f"east={machines}", "--name", "a,b", "--postgres", tables.url)
+    assert tables.at(position) == {"a": {"n": 1}}
+    assert tables.at(write(cluster, "b")) == {"a": {"n": 1}, "b": {"n": 1}}
+    eventually("the cluster is healthy", cluster.is_healthy)
+    cluster.run("verify")
 
-    def is_ignored():
-        return any(it.logged("wants the node") for it in cluster.sql)
 
-    assert follows(tables, position, is_ignored), "the new node is ignored"
-
-
-@open_bug("sql-node-replace-never-ends", "is kept in PostgreSQL, and cannot move")
-def test_a_node_that_keeps_a_copy_is_replaced(tables, stack, tmp_path):
+def test_a_copy_gives_way_to_one_in_another_schema(tables, stack, tmp_path):
     cluster = Small(tmp_path, stack, tables.url).found().grow()
     tables.at(write(cluster))
     eventually("the cluster is healthy", cluster.is_healthy)
-    words = ["sql-0", stack.enter_context(free_machine()), "--name", "heir"]
-    command = [BINARY, "node", "replace", *words, "--cluster", cluster.file]
-    replacing = stack.enter_context(Process(command, tmp_path / "replace.log"))
-    eventually("it ends or begins", lambda: replacing.child.poll() or replacing.logged("--join"))
-    if replacing.child.poll():
-        assert "heir" not in str(cluster.run("status")["nodes"])
-        raise AssertionError(replacing.log.read_text())
-    words = ["--join", cluster.nodes["main"]["api"], "--node", "heir", "--dir", tmp_path / "heir"]
-    heir = stack.enter_context(Process([BINARY, "start", *words], tmp_path / "heir.log"))
-    eventually("it ends or sticks", lambda: replacing.child.poll() == 0 or heir.logged(REFUSED))
-    assert replacing.child.poll() == 0, "the database refuses the heir"
+    add = ["node", "add", f"east={join(cluster, 'new', stack)}", "--name", "new", "--postgres"]
+    for url, why in [
+        (tables.url, "already keeps kv/0"),
+        (tables.url.replace("@", ":secret@"), "PGPASSWORD"),
+        ("postgres://db?no_such_option=1", "malformed"),
+    ]:
+        command = [BINARY, *add, url, "--cluster", cluster.file]
+        refused = subprocess.run(command, capture_output=True, text=True, check=False)
+        assert refused.returncode == 1
+        assert why in refused.stderr
+    assert cluster.run("status")["configuration"] == 0
+    cluster.run(*add, f"{tables.url}?options=-csearch_path%3Dother")
+    for name in "sql-0", "sql-1":
+        cluster.run("node", "remove", name)
+    position = write(cluster)
+    eventually("SQL follows", lambda: has_reached(tables, position, "other"))
+    eventually("the cluster is healthy", cluster.is_healthy)
+
+
+@pytest.mark.parametrize("is_dead", [False, True])
+def test_a_node_that_keeps_a_copy_is_replaced(tables, stack, tmp_path, is_dead):
+    cluster = Small(tmp_path, stack, tables.url).found().grow()
     tables.at(write(cluster))
+    eventually("the cluster is healthy", cluster.is_healthy)
+    if is_dead:
+        cluster.sql[0].kill()
+    cluster.run("node", "replace", "sql-0", join(cluster, "heir", stack), "--name", "heir")
+    if is_dead:
+        cluster.sql[0].start()
+        eventually(
+            "the old node is kept out",
+            lambda: cluster.sql[0].logged(REFUSED) or cluster.sql[0].child.poll() is not None,
+        )
+    assert tables.at(write(cluster, "b")) == {"a": {"n": 1}, "b": {"n": 1}}
+    assert tables.query("SELECT node FROM meridian.shards WHERE shard = 0") == ("heir",)
+    eventually("the cluster is healthy", cluster.is_healthy)
 
 
 def test_a_repair_leaves_a_divided_copy_healthy(tables, stack, tmp_path):

@@ -1,6 +1,6 @@
 //! `start --join`: fetches a new node's first configuration from a running one.
 
-use anyhow::{Context as _, Result};
+use anyhow::{Context as _, Result, ensure};
 use meridian_admin::http::HttpEndpoint;
 use meridian_admin::{fetch_configuration, follow_to};
 use meridian_model::{Cluster, Credentials};
@@ -17,6 +17,7 @@ pub(crate) fn configuration(
     let address = address.split_once("://").map_or(address, |(_, rest)| rest).trim_end_matches('/');
     let seed = HttpEndpoint { address, credentials: credentials.as_ref() };
     block_on(async {
+        await_listener(address).await?;
         let mut cluster = fetch_configuration(seed).await.with_context(|| {
             format!(
                 "cannot join through {address}. Give a running node's port for clients; and for a \
@@ -43,4 +44,20 @@ pub(crate) fn configuration(
         }
         Ok(cluster)
     })
+}
+
+/// The seed may be starting too, as after a blackout.
+async fn await_listener(address: &str) -> Result<()> {
+    let has_port = address.rsplit_once(':').is_some_and(|(_, port)| port.parse::<u16>().is_ok());
+    ensure!(has_port, "cannot join through {address}. Give a running node's HOST:PORT for clients");
+    let mut said = None;
+    while let Err(error) = meridian_api::dial::connect(address).await {
+        if said.replace(error.kind()) != Some(error.kind()) {
+            tracing::warn!(
+                "waiting to join through {address}: {error}. If that node is gone, give --join another"
+            );
+        }
+        tokio::time::sleep(POLL).await;
+    }
+    Ok(())
 }

@@ -105,7 +105,10 @@ pub(crate) async fn replace_sets(
         let own = own.iter().filter(|set| wanted(set).is_some());
         let firsts = own.filter_map(|set| set.roles().next());
         let stages = Vec::from_iter(firsts.filter_map(|it| Some(status.cluster.set_of(it)?.stage)));
-        ensure!(!stages.contains(&SetStage::Gone), "it was given up, by `reshard --abandon` or because one of its nodes stayed low on disk");
+        ensure!(
+            !stages.contains(&SetStage::Gone),
+            "it was given up, by `reshard --abandon` or because one of its nodes stayed low on disk"
+        );
         if !stages.contains(&SetStage::Building) {
             let switched = *switched.get_or_insert(status.cluster.version());
             if status.nodes.iter().flatten().all(|node| node.configuration >= switched) {

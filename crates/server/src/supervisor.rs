@@ -106,7 +106,12 @@ impl Supervisor {
         cluster.editions().check_build()?;
         let name = admin.cluster().nodes()[admin.index].name.clone();
         anyhow::ensure!(
-            cluster.node_named(&name) == Some(admin.index),
+            cluster.node_named(&name).is_none_or(|index| index == admin.index),
+            "{name} was started from a list of nodes in another order than its cluster's; start it \
+             with --join, and an empty folder"
+        );
+        anyhow::ensure!(
+            cluster.node_named(&name).is_some(),
             "the cluster has been restored to a time before {name} was added; add it again, with an \
              empty folder"
         );

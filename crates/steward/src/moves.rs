@@ -71,6 +71,18 @@ impl Situation<'_> {
     pub(crate) fn is_dead(&self, node: usize) -> bool {
         self.census.is_dead(self.cluster, node, self.repair_after)
     }
+
+    /// Whether the role's node is known to be low on space.
+    pub(crate) fn is_out_of_room(&self, role: Peer) -> bool {
+        let disk = self.cluster.host(role).and_then(|node| self.census.report(node)?.disk.as_ref());
+        disk.is_some_and(|it| it.spare_bytes == 0)
+    }
+
+    /// Whether a store has data, on such a node. It stops once that is full, and then never counts as refilled.
+    pub(crate) fn lacks_only_room(&self, store: Peer) -> bool {
+        let report = self.census.role(self.cluster, store);
+        self.is_out_of_room(store) && report.is_some_and(|it| it.kept > FoldNumber::ZERO)
+    }
 }
 
 impl StageWatch {
@@ -93,8 +105,11 @@ impl StageWatch {
             self.committed = (most, now);
         }
         let can_go_back = census.report(it.from).is_some();
-        let is_unwanted = cluster.membership(it.to) != Membership::Member
-            || (it.is_repair && can_go_back && cluster.membership(it.from) == Membership::Member);
+        let is_needless_repair = it.is_repair
+            && can_go_back
+            && cluster.membership(it.from) == Membership::Member
+            && !self.may_have_the_last_copy(at);
+        let is_unwanted = cluster.membership(it.to) != Membership::Member || is_needless_repair;
         let is_now_a_repair = !it.has_begun() && !it.is_repair && at.is_dead(it.from);
         let is_awaited = !is_unwanted && self.may_have_the_last_copy(at);
         if (at.is_dead(it.to) && !is_awaited) || (is_unwanted && !it.has_begun()) {

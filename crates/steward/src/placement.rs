@@ -55,12 +55,24 @@ impl Placement {
     }
 
     /// Queues a move for each of a node's roles that can have one, and fails if any cannot. Its
-    /// gateway stays if every other node has one.
+    /// gateway stays if every other node has one. So does a leaving node's copy in PostgreSQL, to be
+    /// dropped, unless another node has its schema.
     pub fn evacuate(&mut self, node: usize) -> Result<(), ChangeError> {
         let mut outcome = Ok(());
         for role in self.staying_on(node) {
             let mut targets = Vec::from_iter(self.cluster.nodes_in(role.region()));
             targets.retain(|to| *to != node && (has_data(role) || !self.is_hubs_own(*to)));
+            if self.cluster.postgres(role).is_some() {
+                // In another schema, one shard would be of no use to SQL.
+                targets.retain(|to| {
+                    self.cluster.shares_schema(role, *to)
+                        && self.cluster.membership(*to) == Membership::Member
+                });
+                if targets.is_empty() && self.cluster.membership(node) == Membership::Leaving {
+                    outcome = outcome.and(self.cluster.clone().apply(&Change::DropSqlCopy(role)));
+                    continue;
+                }
+            }
             targets.sort_by_cached_key(|to| {
                 let (is_taken, load) = (self.is_hubs_own(*to), self.load(*to, weight(role)));
                 (self.gives_up_a_zone(role, *to), is_taken, self.shares_zone(role, *to), load)
@@ -307,7 +319,11 @@ fn first_fit(
     }
     reasons.dedup();
     reasons.truncate(LISTED_REASONS);
-    Err(if reasons.is_empty() { "there is no other node".into() } else { reasons.join("; ") })
+    Err(if reasons.is_empty() {
+        "there is no other node for it".into()
+    } else {
+        reasons.join("; ")
+    })
 }
 
 pub(crate) fn has_data(role: Peer) -> bool {

@@ -37,8 +37,7 @@ impl SetWatch {
     /// Whether one of its nodes has long had no room to spare. No build is planned on such a node, since
     /// the roles that serve there stop once it is full.
     pub(crate) fn has_run_out_of_room(&mut self, at: Situation<'_>, set: &ShardSet) -> bool {
-        let disk = |copy| at.census.report(at.cluster.host(copy)?)?.disk.as_ref();
-        if at.cluster.copies_in(set).filter_map(disk).all(|disk| disk.spare_bytes > 0) {
+        if !at.cluster.copies_in(set).any(|copy| at.is_out_of_room(copy)) {
             self.had_room = at.now;
         }
         at.now - self.had_room >= at.repair_after
@@ -70,13 +69,14 @@ impl SetWatch {
             copy.map_or(silent_for, |it| it.unread_for).is_some_and(|it| it < at.linger / divisor)
         };
         Bug::SwitchUnbuilt.is_planted()
-            || self.have_taken_over(at, &serving, orders) && !own.iter().any(is_read)
+            || self.have_taken_over(at, &serving, &own, orders) && !own.iter().any(is_read)
     }
 
     fn have_taken_over(
         &mut self,
         at: Situation<'_>,
         heirs: &[Option<&RoleReport>],
+        old: &[Option<&RoleReport>],
         orders: &mut Vec<(usize, NodeMessage)>,
     ) -> bool {
         if self.barrier.is_none() && at.census.all_report(|_, it| it.version >= self.version) {
@@ -87,8 +87,30 @@ impl SetWatch {
             let save = NodeMessage::Save(heir.peer, barrier.next());
             orders.extend(at.cluster.host(heir.peer).map(|node| (node, save)));
         }
-        heirs.iter().all(|heir| heir.is_some_and(|it| it.is_refilled && it.kept > barrier))
+        let is_safe = |it: &RoleReport| {
+            (it.is_refilled && it.kept > barrier) || is_excused_from_saving(at, it, old)
+        };
+        heirs.iter().all(|heir| heir.is_some_and(is_safe))
     }
+}
+
+/// A copy on a full disk saves no more until the old set has gone. It need not, if no old copy has saved
+/// more than it has, or than the archive that it could replay.
+fn is_excused_from_saving(
+    at: Situation<'_>,
+    heir: &RoleReport,
+    old: &[Option<&RoleReport>],
+) -> bool {
+    let Situation { cluster, census, .. } = at;
+    let is_past_old =
+        |it: &RoleReport| old.iter().all(|old| old.is_some_and(|old| it.kept >= old.kept));
+    let is_archived = |shard| {
+        let mut copies = cluster.holders(heir.peer.region(), shard);
+        copies.any(|copy| census.role(cluster, copy).is_some_and(is_past_old))
+    };
+    matches!(heir.peer, Peer::Store { kind, .. } if kind.is_replayable())
+        && at.lacks_only_room(heir.peer)
+        && (is_past_old(heir) || cluster.serving(StoreKind::Archive).roles().all(is_archived))
 }
 
 /// Whether some shard is known to have no whole copy in the region.

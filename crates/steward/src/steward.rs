@@ -6,7 +6,7 @@ use std::fmt;
 use std::time::Duration;
 
 use meridian_model::cluster::{Change, Membership, Move, RoleName, SetStage, Version};
-use meridian_model::{Edition, FoldNumber, Instant, Peer, Region, StoreKind};
+use meridian_model::{Edition, Instant, Peer, Region, StoreKind};
 use serde::{Deserialize, Serialize};
 
 use crate::moves::{Decision, Situation, StageWatch};
@@ -172,6 +172,9 @@ pub(crate) fn empty_nodes(at: Situation<'_>, region: Region, plan: &mut Placemen
                 plan.displace_moves_for(node);
                 outcome = plan.evacuate(node);
             }
+            if outcome.is_ok() && is_leaving(node) {
+                drop_sql_copies(at, node, plan);
+            }
             impasses.extend(outcome.err().map(|why| Impasse::NoRoom(why.to_string())));
         }
         let is_bare = census
@@ -192,6 +195,21 @@ pub(crate) fn empty_nodes(at: Situation<'_>, region: Region, plan: &mut Placemen
     impasses
 }
 
+/// Drops those of a leaving node that are not moving. Each counts as a safe copy, so it is kept while
+/// its region has no whole one in a folder.
+fn drop_sql_copies(at: Situation<'_>, node: usize, plan: &mut Placement) {
+    let Situation { cluster, census, .. } = at;
+    let is_whole = |it: Peer| cluster.postgres(it).is_none() && census.is_refilled(cluster, it);
+    for copy in cluster.hosted_by(node).filter(|it| cluster.postgres(*it).is_some()) {
+        // The plan may have just handed it over.
+        if plan.cluster.host(copy) == Some(node)
+            && cluster.holders(copy.region(), copy.into()).any(is_whole)
+        {
+            let _ = plan.apply(Change::DropSqlCopy(copy));
+        }
+    }
+}
+
 /// An old folder goes last: when no move could give its role back, and the holders are refilled.
 fn order_discards(at: Situation<'_>, region: Region, orders: &mut Vec<(usize, NodeMessage)>) {
     let Situation { cluster, census, .. } = at;
@@ -205,14 +223,20 @@ fn order_discards(at: Situation<'_>, region: Region, orders: &mut Vec<(usize, No
                 moves().any(|it| it.role == peer && it.is_repair && it.to == node)
                     && peer.lane().is_some()
             };
-            let heirs = match cluster.set_of(role).filter(|set| set.stage == SetStage::Gone) {
+            let gone = cluster.set_of(role).filter(|set| set.stage == SetStage::Gone);
+            let is_whole = |peer| {
+                census.is_refilled(cluster, peer)
+                    || (gone.is_some_and(|set| set.kind.is_replayable())
+                        && at.lacks_only_room(peer))
+            };
+            let heirs = match gone {
                 Some(gone) => Vec::from_iter(cluster.serving(gone.kind).roles()),
                 None => vec![role],
             };
             let mut holders = heirs.into_iter().flat_map(|heir| cluster.holders(region, heir));
             if !moves().any(|it| it.has_begun() && [it.from, it.to].contains(&node))
                 && (is_abandoned_and_needless(at, region, role)
-                    || holders.all(|peer| census.is_refilled(cluster, peer) || is_excused(peer)))
+                    || holders.all(|peer| is_whole(peer) || is_excused(peer)))
             {
                 orders.push((node, NodeMessage::Discard(cluster.version(), role)));
             }
@@ -231,13 +255,7 @@ fn order_discards(at: Situation<'_>, region: Region, orders: &mut Vec<(usize, No
 fn is_abandoned_and_needless(at: Situation<'_>, region: Region, role: RoleName) -> bool {
     let Situation { cluster, census, .. } = at;
     let Some(set) = cluster.set_of(role) else { return false };
-    let is_whole = |copy| {
-        let disk = cluster.host(copy).and_then(|node| census.report(node)?.disk.as_ref());
-        let is_full = disk.is_some_and(|it| it.spare_bytes == 0);
-        census
-            .role(cluster, copy)
-            .is_some_and(|it| it.is_refilled || (is_full && it.kept > FoldNumber::ZERO))
-    };
+    let is_whole = |copy| census.is_refilled(cluster, copy) || at.lacks_only_room(copy);
     let serving = cluster.serving(set.kind);
     cluster.is_abandoned(role)
         && (set.kind != StoreKind::Archive

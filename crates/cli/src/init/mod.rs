@@ -11,7 +11,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::{Context as _, Result, ensure};
-use meridian_admin::{found, new_cluster_id};
+use meridian_admin::{ClusterStatus, finish_upgrade, found, new_cluster_id};
 use meridian_api::trust::{Authority, Secrets};
 use meridian_model::Cluster;
 use meridian_model::cluster::ClusterFile;
@@ -57,6 +57,9 @@ pub(crate) async fn run(context: &GlobalArgs, args: InitArgs) -> Result<Exit> {
         let cluster = Arc::new(context.load_cluster()?);
         require_well_spelled(cluster.attributes())?;
         let left = found(&cluster, TIMEOUT).await?;
+        if !names_an_edition(context)? {
+            take_newest_edition(&cluster).await?;
+        }
         let text = warned("The cluster is bootstrapped, and ready.".into(), &left);
         context.print(&json!({"founded": true}), &text);
     } else if args.size {
@@ -70,6 +73,22 @@ pub(crate) async fn run(context: &GlobalArgs, args: InitArgs) -> Result<Exit> {
         write(context, &args)?;
     }
     Ok(Exit::Success)
+}
+
+fn names_an_edition(context: &GlobalArgs) -> Result<bool> {
+    let file: toml::Table = std::fs::read_to_string(context.cluster_path()?)?.parse()?;
+    Ok(file.contains_key("edition"))
+}
+
+/// Nodes take a file that names no edition for 0.2.0's. Only now is it known to be a new cluster's.
+async fn take_newest_edition(cluster: &Arc<Cluster>) -> Result<()> {
+    let (status, written) = (ClusterStatus::take(cluster).await, cluster.editions().written);
+    if status.nodes.iter().flatten().all(|node| node.editions.newest > written) {
+        let advice =
+            "the cluster is bootstrapped, but writes old formats; run `meridian upgrade finish`";
+        finish_upgrade(cluster).await.context(advice)?;
+    }
+    Ok(())
 }
 
 fn write(context: &GlobalArgs, args: &InitArgs) -> Result<()> {

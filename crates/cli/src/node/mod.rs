@@ -37,6 +37,9 @@ pub(crate) enum NodeCommand {
         /// Give them no roles, and keep them for repairs
         #[arg(long)]
         spare: bool,
+        /// Give them only a copy of the key-value store, in this PostgreSQL database. They divide its shards
+        #[arg(long, value_name = "URL", conflicts_with = "spare")]
+        postgres: Option<String>,
     },
     /// Move a node's roles to the others of its region, and then remove it. It may be dead.
     Remove { name: String },
@@ -81,21 +84,26 @@ impl NodeCommand {
     fn into_request(self, cluster: &Cluster) -> Result<NodeRequest> {
         let mut request = NodeRequest::default();
         match self {
-            Self::Add { regions, name, spare } => {
-                let mut names = name.into_iter();
+            Self::Add { regions, name, spare, postgres } => {
+                ensure!(
+                    postgres.is_none() || regions.len() == 1,
+                    "each region needs a database of its own; add one region's nodes at a time"
+                );
+                let (mut names, fills) = (name.into_iter(), !spare && postgres.is_none());
                 for (region, machines) in &regions {
                     for machine in machines {
-                        let node = enlist(&mut request, cluster, (region, machine), names.next());
-                        node.roles.extend((!spare).then_some(RoleName::Gateway));
+                        let node = enlist(&mut request, cluster, (region, machine), names.next())?;
+                        node.roles.extend(fills.then_some(RoleName::Gateway));
+                        node.postgres.clone_from(&postgres);
                     }
                 }
                 ensure!(names.next().is_none(), "there are more names than machines");
-                request.fills = !spare;
+                (request.fills, request.adds_sql_copy) = (fills, postgres.is_some());
             }
             Self::Remove { name } => request.leaver = Some(name),
             Self::Replace { old, machine, name } => {
                 let old = &cluster.nodes()[request::number_of(cluster, &old)?];
-                let heir = enlist(&mut request, cluster, (&old.region, &machine), name);
+                let heir = enlist(&mut request, cluster, (&old.region, &machine), name)?;
                 ensure!(
                     heir.api != old.api,
                     "{0} already has that address; start {0} there with an empty folder instead",
@@ -117,10 +125,16 @@ fn enlist<'a>(
     cluster: &Cluster,
     (region, machine): (&str, &ListedMachine),
     name: Option<String>,
-) -> &'a mut NodeConfig {
+) -> Result<&'a mut NodeConfig> {
     let mut node = machine.node(String::new(), region);
     let mut present = cluster.present_nodes().map(|at| &cluster.nodes()[at]);
     let same = present.find(|other| (&other.api, &other.region) == (&node.api, &node.region));
+    if let Some(NodeConfig { name, zone, .. }) = same {
+        ensure!(
+            node.zone.is_none() || node.zone == *zone,
+            "{name} already has that address, and a node's zone cannot change; remove it, and add it again"
+        );
+    }
     let is_free = |name: &String| {
         cluster.nodes().iter().chain(&request.newcomers).all(|other| other.name != *name)
     };
@@ -132,7 +146,7 @@ fn enlist<'a>(
         request.stated_disks.insert(node.name.clone(), disk);
     }
     request.newcomers.push(node);
-    request.newcomers.last_mut().expect("it was just added")
+    Ok(request.newcomers.last_mut().expect("it was just added"))
 }
 
 /// `planned` is the cluster as it will be.
@@ -172,4 +186,26 @@ fn lock_certificates(secrets: &Secrets) -> Result<File> {
     let path = secrets.authority().with_extension("lock");
     let locked = File::create(&path).and_then(|file| file.lock().map(|()| file));
     locked.with_context(|| format!("cannot lock {}, to make certificates", path.display()))
+}
+
+#[cfg(test)]
+mod tests {
+    use meridian_model::ClusterId;
+    use meridian_model::cluster::ClusterFile;
+
+    use super::*;
+
+    #[test]
+    fn a_machine_that_is_a_node_is_not_taken_to_be_in_another_zone() {
+        let mut file = ClusterFile::compact(ClusterId(1), &["east"], 1, 1);
+        (file.nodes[0].api, file.nodes[0].zone) = ("e1:7400".into(), Some("a".into()));
+        let cluster = Cluster::new(file).unwrap();
+        for (machine, is_taken) in [("e1:7400", true), ("e1:7400@a", true), ("e1:7400@b", false)] {
+            let machine = ("east", &machines::listed_machine(machine).unwrap());
+            assert_eq!(
+                enlist(&mut NodeRequest::default(), &cluster, machine, None).is_ok(),
+                is_taken
+            );
+        }
+    }
 }

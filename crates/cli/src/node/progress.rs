@@ -77,9 +77,12 @@ pub(super) async fn watch(
         let membership = leaver.map_or(Membership::Removed, |node| cluster.membership(node));
         let waiting = leaver.filter(|_| has_moved_all && membership == Membership::Leaving);
         let awaited = waiting.into_iter().flat_map(|leaver| awaited_by(leaver, &status));
-        show_new(lines.chain(awaited).collect(), &mut shown);
+        let unfilled =
+            if has_moved_all { unfilled_sql_copies(request, &status) } else { Vec::new() };
+        let is_filled = has_moved_all && unfilled.is_empty();
+        show_new(lines.chain(awaited).chain(unfilled).collect(), &mut shown);
         ensure!(membership != Membership::Member, "the removal was given up, by `node keep`");
-        if left.is_empty() && membership == Membership::Removed {
+        if left.is_empty() && is_filled && membership == Membership::Removed {
             let count = tally.unmade.len();
             ensure!(
                 count == 0,
@@ -89,6 +92,21 @@ pub(super) async fn watch(
         }
         sleep(POLL).await;
     }
+}
+
+/// A copy in PostgreSQL is a newcomer's before that has opened it, so no move shows this wait.
+fn unfilled_sql_copies(request: &NodeRequest, status: &ClusterStatus) -> Vec<String> {
+    let cluster = &status.cluster;
+    let nodes = request.newcomers.iter().filter_map(|it| cluster.node_named(&it.name));
+    let copies = nodes.flat_map(|node| cluster.hosted_by(node).map(move |copy| (node, copy)));
+    let copies = copies.filter(|(_, copy)| {
+        cluster.postgres(*copy).is_some()
+            && !status.roles().any(|(peer, it)| peer == *copy && it.is_refilled())
+    });
+    Vec::from_iter(copies.map(|(node, copy)| {
+        let (node, shard) = (&cluster.nodes()[node].name, RoleName::from(copy));
+        format!("Waiting for {node} to fill {shard} in PostgreSQL. Its log shows any trouble.")
+    }))
 }
 
 /// The moves that a command has queued.

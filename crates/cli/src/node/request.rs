@@ -4,9 +4,10 @@ use std::collections::BTreeMap;
 
 use anyhow::{Context, Result, ensure};
 use meridian_admin::ClusterStatus;
-use meridian_model::cluster::{Change, Membership, Move, NodeConfig};
-use meridian_model::{Cluster, Region};
+use meridian_model::cluster::{Change, Membership, Move, NodeConfig, RoleName};
+use meridian_model::{Cluster, Region, StoreKind};
 use meridian_steward::{DiskUse, Placement};
+use meridian_stores::postgres::PgShard;
 
 #[derive(Default)]
 pub(super) struct NodeRequest {
@@ -15,6 +16,8 @@ pub(super) struct NodeRequest {
     pub(super) stated_disks: BTreeMap<String, DiskUse>,
     /// Whether the newcomers take a share of the others' roles.
     pub(super) fills: bool,
+    /// Whether they divide a new copy of the key-value store, in their database.
+    pub(super) adds_sql_copy: bool,
     /// Its roles go to the newcomer, if there is one.
     pub(super) leaver: Option<String>,
     pub(super) kept: Option<String>,
@@ -54,6 +57,9 @@ impl NodeRequest {
         if self.fills {
             plan.fill(&new);
         }
+        if self.adds_sql_copy {
+            self.add_sql_copy(&mut plan, &new)?;
+        }
         if let Some(kept) = self.kept.as_ref().map(number).transpose()?
             && cluster.membership(kept) != Membership::Member
         {
@@ -73,6 +79,22 @@ impl NodeRequest {
             }
         }
         Ok(plan)
+    }
+
+    fn add_sql_copy(&self, plan: &mut Placement, new: &[usize]) -> Result<()> {
+        for (asked, node) in self.newcomers.iter().zip(new) {
+            let is_as_asked = plan.cluster.nodes()[*node].postgres == asked.postgres;
+            ensure!(is_as_asked, "{} is already a node, without that database", asked.name);
+        }
+        for (shard, &node) in plan.cluster.shards(StoreKind::Kv).zip(new.iter().cycle()) {
+            let role = RoleName::Store(StoreKind::Kv, shard);
+            if new.iter().all(|it| !plan.cluster.nodes()[*it].roles.contains(&role)) {
+                plan.apply(Change::AddSqlCopy(shard, node))?;
+            }
+        }
+        // A node stops if it is given a URL that it cannot read.
+        let mut copies = new.iter().flat_map(|node| plan.cluster.hosted_by(*node));
+        copies.try_for_each(|copy| PgShard::of(&plan.cluster, copy).map(drop))
     }
 
     pub(super) fn involves(&self, cluster: &Cluster, it: &Move) -> bool {

@@ -2,12 +2,13 @@
 
 use std::fs;
 use std::path::Path;
+use std::process::Stdio;
 use std::sync::Arc;
 
 use meridian_admin::{ClusterStatus, send_command, wait_for};
 use meridian_lab::local::Port;
 use meridian_model::cluster::ClusterFile;
-use meridian_model::{Cluster, ClusterId, Peer, Region};
+use meridian_model::{Cluster, ClusterId, Edition, Peer, Region};
 use meridian_protocol::{AdminCommand, ReplicaState};
 use serde_json::json;
 
@@ -23,7 +24,14 @@ fn start(
     regions: &[&str],
     dir: fn(&str) -> &str,
 ) -> (Arc<Cluster>, Vec<(RunningCommand, [Port; 2])>) {
-    let mut file = ClusterFile::compact(ClusterId(1), regions, regions.len() as _, 1);
+    start_from(root, ClusterFile::compact(ClusterId(1), regions, regions.len() as _, 1), dir)
+}
+
+fn start_from(
+    root: &Path,
+    mut file: ClusterFile,
+    dir: fn(&str) -> &str,
+) -> (Arc<Cluster>, Vec<(RunningCommand, [Port; 2])>) {
     let ports = Vec::from_iter(file.nodes.iter_mut().map(|node| {
         let ports = [(); 2].map(|()| Port::reserve("").unwrap());
         (node.api, node.peer) = (ports[0].address.to_string(), ports[1].address.to_string());
@@ -134,4 +142,61 @@ async fn a_bare_start_that_is_unhealthy_says_why_and_waits_until_it_is_not() {
     eventually("a wait has run out", async || has_said("not ready after").await).await;
     fs::remove_file(root.join("data/filler")).unwrap();
     eventually("it is ready", async || has_said("Meridian is ready").await).await;
+}
+
+#[tokio::test]
+async fn a_file_that_names_no_edition_founds_the_newest() {
+    let root = tempfile::tempdir().unwrap();
+    let file = ClusterFile::compact(ClusterId(1), &["east"], 3, 1);
+    let file = ClusterFile { edition: Edition::default(), ..file };
+    let (cluster, _nodes) = start_from(root.path(), file, |name| name);
+    assert!(!cluster.to_toml().contains("edition"));
+    succeed(root.path(), "init --found");
+    assert_eq!(
+        meridian_admin::confirm(&cluster).await.unwrap().editions().written,
+        Edition::NEWEST
+    );
+}
+
+#[tokio::test]
+async fn a_node_waits_for_the_one_that_it_joins_through() {
+    let root = tempfile::tempdir().unwrap();
+    let (root, file) = (root.path(), ClusterFile::compact(ClusterId(1), &["east"], 3, 1));
+    let (cluster, nodes) = start_from(root, file, |name| name);
+    let _ports = Vec::from_iter(nodes.into_iter().map(|(_killed, ports)| ports));
+    let join = format!("start --join {} --node east-2 --dir emptied", cluster.nodes()[0].api);
+    let log = fs::File::create(root.join("join.log")).unwrap();
+    let _joining = RunningCommand(meridian(root, &join).stderr(log).spawn().unwrap());
+    let said = || fs::read_to_string(root.join("join.log")).ok();
+    let said = eventually("it has tried", async || said().filter(|it| it.contains("join through")));
+    assert!(said.await.contains("waiting to join"));
+    let seed = "start --cluster cluster.toml --node east-1 --dir east-1";
+    let _seed = RunningCommand(meridian(root, seed).stderr(Stdio::null()).spawn().unwrap());
+    wait_for(&cluster, TIMEOUT, |status| status.nodes[1].is_ok()).await.unwrap();
+}
+
+// Known issue: tidied-file-stops-an-emptied-node.
+#[tokio::test]
+#[should_panic(expected = "a list of nodes in another order")]
+async fn an_emptied_node_starts_from_a_file_that_was_reordered_after_a_change() {
+    let root = tempfile::tempdir().unwrap();
+    let (root, file) = (root.path(), ClusterFile::compact(ClusterId(1), &["east"], 3, 1));
+    let (cluster, mut nodes) = start_from(root, file, |name| name);
+    succeed(root, "init --found");
+    crate::support::complete(root, "retention set 30d").await;
+    let (killed, _ports) = nodes.pop().unwrap();
+    drop(killed);
+    let mut file = cluster.file().clone();
+    file.nodes.rotate_left(1);
+    fs::write(root.join("tidied.toml"), Cluster::new(file).unwrap().to_toml()).unwrap();
+    let log = fs::File::create(root.join("emptied.log")).unwrap();
+    let line = "start --cluster tidied.toml --node east-3 --dir emptied";
+    let mut emptied = RunningCommand(meridian(root, line).stderr(log).spawn().unwrap());
+    let has_caught_up = async || {
+        let (exit, said) =
+            (emptied.0.try_wait().unwrap(), fs::read_to_string(root.join("emptied.log")));
+        assert!(exit.is_none(), "{said:?}");
+        ClusterStatus::take(&cluster).await.is_healthy().then_some(())
+    };
+    eventually("it catches up", has_caught_up).await;
 }

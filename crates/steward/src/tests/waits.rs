@@ -224,3 +224,68 @@ fn a_node_that_cannot_report_is_told_to_delete_an_abandoned_archive_only_beside_
         assert_eq!(east.discarded.is_empty(), !is_whole);
     }
 }
+
+#[test]
+fn old_shards_make_room_for_new_ones_that_cannot_save_unless_they_alone_have_saved_more() {
+    for (spare_bytes, [old_kept, new_kept, archived], goes) in
+        [(0, [5, 5, 1], true), (0, [5, 4, 5], true), (0, [5, 4, 4], false), (1, [5, 5, 5], false)]
+    {
+        let (mut east, _) = Stewarded::building(&with_spares(0), StoreKind::Kv);
+        let old = east.cluster.serving(StoreKind::Kv).clone();
+        east.pass(Duration::from_secs(1), &[], |_| ());
+        assert_eq!(east.cluster.retiring(StoreKind::Kv).count(), 1);
+        for is_left_over in [false, true] {
+            east.pass(Duration::from_secs(10), &[], |report| {
+                report.disk = Some(DiskUse { spare_bytes, ..DiskUse::default() });
+                report.leftovers.extend(old.roles().filter(|_| is_left_over));
+                for it in &mut report.roles {
+                    let kept = match it.peer {
+                        Peer::Store { kind: StoreKind::Archive, .. } => archived,
+                        peer if old.has(peer) => old_kept,
+                        _ => new_kept,
+                    };
+                    (it.kept, it.is_refilled) = (FoldNumber(kept), it.peer.lane().is_some());
+                }
+            });
+        }
+        let outcome = (east.cluster.changing_sets().count() == 0, !east.discarded.is_empty());
+        assert_eq!(outcome, (goes, goes), "{spare_bytes} {new_kept} {archived}");
+    }
+}
+
+// Known issue: retired-shards-keep-a-disk-full.
+#[test]
+#[should_panic(expected = "the old archive keeps the disk full")]
+fn an_old_archive_makes_room_for_a_new_one_that_cannot_save() {
+    let (mut east, _) = Stewarded::building(&with_spares(0), StoreKind::Archive);
+    east.pass(10 * REPAIR_AFTER, &[], |report| {
+        report.disk = Some(DiskUse::default());
+        report.roles.iter_mut().for_each(|it| it.kept = FoldNumber(1));
+    });
+    assert_eq!(east.cluster.changing_sets().count(), 0, "the old archive keeps the disk full");
+}
+
+#[test]
+fn a_streams_move_returns_to_the_node_that_has_the_only_whole_copy() {
+    for old_node_dies in [false, true] {
+        let mut east = Stewarded::new(with_spares(2));
+        let shard = east.first_serving(StoreKind::Stream);
+        let (old, new) = (SPARE, SPARE + 1);
+        for (to, steps) in [(old, 4), (new, 3)] {
+            let role = east.cluster.holders(EAST, shard).next().unwrap();
+            east.cluster.apply(&Change::Queue { role, to, is_repair: false }).unwrap();
+            (0..steps).for_each(|_| east.cluster.apply(&Change::Advance(role)).unwrap());
+        }
+        // The log has been trimmed behind the successor, so the old holder cannot catch up.
+        let role = east.cluster.moves()[0].role;
+        let strand = |report: &mut NodeReport| {
+            report.roles.iter_mut().for_each(|it| it.is_refilled = it.peer != role);
+        };
+        east.pass(2 * REPAIR_AFTER, &[new], strand);
+        if old_node_dies {
+            east.pass(2 * REPAIR_AFTER, &[old, new], strand);
+        }
+        east.pass(REPAIR_AFTER, &[], strand);
+        assert_eq!(east.host(shard, 0), new, "{old_node_dies}");
+    }
+}

@@ -29,7 +29,7 @@ use std::path::Path;
 use std::sync::{Arc, Mutex};
 
 use anyhow::{Context, Result, ensure};
-use meridian_model::{Cluster, ClusterId, Format, FormatRegistry, Peer, Shard, StoreKind, codec};
+use meridian_model::{Cluster, ClusterId, Format, FormatRegistry, Peer, codec};
 use meridian_protocol::BootId;
 
 use self::address::{PgHost, PgUrl};
@@ -43,12 +43,15 @@ pub struct PgShard {
     database: Vec<Arc<PgHost>>,
     cluster: ClusterId,
     node: String,
-    shard: Shard,
+    /// The nodes that may have handed the copy over: they have a database, and no copy of this shard.
+    predecessors: Vec<String>,
+    /// Its place in its set.
+    shard: u16,
     shards: u16,
 }
 
 impl PgShard {
-    /// `None` unless the cluster file puts this role in PostgreSQL.
+    /// `None` unless the configuration puts this role in PostgreSQL.
     pub fn of(cluster: &Cluster, peer: Peer) -> Result<Option<Self>> {
         let (Some(url), Some(host), Peer::Store { shard, .. }) =
             (cluster.postgres(peer), cluster.host(peer), peer)
@@ -66,8 +69,15 @@ impl PgShard {
             url.config.password(password);
         }
         let database = url.hosts().with_context(malformed)?;
-        let shards = cluster.file().shards.of(StoreKind::Kv);
-        Ok(Some(Self { database, cluster: cluster.id(), node, shard, shards }))
+        let set = cluster.set_of(peer).expect("the cluster has this copy");
+        let (shard, shards) = (set.nth(shard).expect("it is of that set"), set.count);
+        let predecessors = cluster.nodes().iter().filter(|it| {
+            it.region == cluster.nodes()[host].region
+                && it.postgres.is_some()
+                && !it.roles.contains(&peer.into())
+        });
+        let predecessors = predecessors.map(|it| it.name.clone()).collect();
+        Ok(Some(Self { database, cluster: cluster.id(), node, predecessors, shard, shards }))
     }
 
     /// Opens the copy as it was last committed, or an empty one. While it is being seeded, it keeps
@@ -97,7 +107,7 @@ impl PgShard {
     }
 
     fn number(&self) -> i16 {
-        self.shard.0 as i16
+        self.shard as i16
     }
 }
 

@@ -12,7 +12,7 @@ use meridian_steward::Placement;
 
 use super::{admit, recall_stranded_replica};
 use crate::load::SteadyLoad;
-use crate::operator::attend;
+use crate::operator::{attend, vouch_for};
 use crate::plan::SimPlan;
 use crate::scenario::CONVERGENCE;
 use crate::tasks::Sim;
@@ -111,4 +111,34 @@ fn a_recall_ends_a_blackout_that_took_a_second_disk_from_a_joining_replicas_grou
     for role in [HUB, STRIPE] {
         survives_a_blackout(REGIONS, role, is_joining, MOMENT / 1_000, true);
     }
+}
+
+// Known issue: drained-replica-is-not-given-back.
+#[test]
+#[should_panic(expected = "the replica is back, and still suspended")]
+fn vouch_lets_a_drained_replica_take_the_place_of_one_whose_disk_hangs() {
+    let story = async |sim: &Sim| {
+        sim.world().start_agents();
+        sim.world().await_within("the replica to be given back", CONVERGENCE);
+        sim.sleep(MOMENT).await;
+        let cluster = sim.world().cluster();
+        let mut plan = Placement::new(&cluster, [], []);
+        let to = admit(&mut plan, STRIPE.region(), Vec::new()).unwrap();
+        plan.apply(Change::Queue { role: STRIPE, to, is_repair: false }).unwrap();
+        sim.world().propose(0, &Amendment { expects: cluster.version(), changes: plan.changes });
+        let group = |world: &World, peer| world.status(peer)?.groups().next().cloned();
+        let members @ [_, sound, hung] = [0, 1, 2].map(|lane| STRIPE.in_lane(Lane(lane)));
+        sim.until(|world| group(world, sound).is_some_and(|it| it.suspended.is_some())).await;
+        sim.world().slow_every_sync(hung, CONVERGENCE);
+        sim.until(|world| group(world, STRIPE).is_some()).await;
+        assert_eq!(sim.world().cluster().host(STRIPE), cluster.host(STRIPE));
+        sim.sleep(MOMENT).await;
+        vouch_for(sim, &members);
+        sim.sleep(10 * MOMENT).await;
+        let state = group(&sim.world(), STRIPE).unwrap().replica_state;
+        assert_eq!(state, ReplicaState::Registered, "the replica is back, and still suspended");
+        sim.world().slow_every_sync(hung, Duration::ZERO);
+    };
+    let cluster = Cluster::new(ClusterFile::compact(ClusterId(1), REGIONS, 3, 1)).unwrap();
+    crate::measure(0, SimPlan::quiet(cluster), story).unwrap();
 }

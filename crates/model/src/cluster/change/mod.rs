@@ -11,6 +11,7 @@ macro_rules! allow {
     };
 }
 
+mod postgres;
 mod sets;
 #[cfg(test)]
 mod tests;
@@ -22,7 +23,7 @@ use serde::{Deserialize, Serialize};
 pub use sets::SetPlan;
 
 use super::{Cluster, Membership, Move, NodeConfig, Peer, RoleName, Stage, StoreKind, Version};
-use crate::{Edition, Region, Timeline};
+use crate::{Edition, Region, Shard, Timeline};
 
 /// A name goes into certificates, hellos and the paths of archives.
 const MAX_NAME_BYTES: usize = 253;
@@ -67,6 +68,10 @@ pub enum Change {
     WithdrawPass(RoleName, Region),
     /// Drops the set that is being built.
     AbandonSet(StoreKind),
+    /// Gives a node that has a database an empty copy of a key-value shard. From edition 2.
+    AddSqlCopy(Shard, usize),
+    /// Stops a copy in PostgreSQL for good, and leaves its rows. From edition 2.
+    DropSqlCopy(Peer),
 }
 
 impl Change {
@@ -79,6 +84,7 @@ impl Change {
                 | Self::Remove(_)
                 | Self::Pass(..)
                 | Self::WithdrawPass(..)
+                | Self::DropSqlCopy(_)
         )
     }
 }
@@ -158,6 +164,8 @@ impl Cluster {
             Change::Pass(shard, region) => self.pass(shard, region),
             Change::WithdrawPass(shard, region) => self.withdraw_pass(shard, region),
             Change::AbandonSet(kind) => self.abandon_set(kind),
+            Change::AddSqlCopy(shard, node) => self.add_sql_copy(shard, node),
+            Change::DropSqlCopy(copy) => self.drop_sql_copy(copy),
             Change::Remove(node) => self.remove(node),
             Change::Queue { role, to, is_repair } => {
                 let from = self.may_move(role, to)?;
@@ -199,11 +207,9 @@ impl Cluster {
             "only one of {name} and {} keeps its key-value copies in PostgreSQL",
             self.nodes()[from].name
         );
-        // A shard's row names its node, and nothing hands that over.
-        allow!(
-            self.postgres(role).is_none_or(|url| target.postgres.as_deref() != Some(url)),
-            "{what} is kept in PostgreSQL, and cannot move to {name}, which has the same schema"
-        );
+        if self.postgres(role).is_some() {
+            self.may_keep_in_postgres((what, Some(role)), to)?;
+        }
         if role.lane().is_some() {
             let others = self.lanes().map(|lane| role.in_lane(lane)).filter(|it| *it != role);
             let zone = |node: usize| self.nodes()[node].zone.as_ref();
@@ -240,6 +246,10 @@ impl Cluster {
             "name a node in letters, digits, dots and dashes"
         );
         allow!(self.node_named(name).is_none(), "the name {name} has been used; choose another");
+        allow!(
+            !node.has_password(),
+            "the configuration is no secret: give {name} its database's password in PGPASSWORD"
+        );
         for other in self.present_nodes().map(|other| &self.nodes()[other]) {
             allow!(
                 !other.peer.ends_with(":0"),
@@ -293,6 +303,13 @@ impl Cluster {
             if let Some(Move { role, .. }) = rival {
                 return Err(ChangeError::Refused(format!("{} must wait for {role}", it.role)));
             }
+        }
+        if !it.has_begun() && self.shares_schema(it.role, it.to) {
+            self.may_keep_in_postgres((it.role.into(), Some(it.role)), it.to)?;
+            // It stays one copy, whose fencing token passes to the new node as that opens it.
+            self.config.moves.remove(index);
+            self.set_host(it.role, Some(it.to));
+            return Ok(());
         }
         let Some(stage) = it.next_stage() else {
             self.config.moves.remove(index);

@@ -1,0 +1,66 @@
+//! The rules by which a key-value copy in PostgreSQL is added, handed to another node, and dropped.
+//!
+//! **No two copies of a shard share a schema,** or they would count as two safe copies, and be one.
+
+use super::ChangeError;
+use crate::cluster::{Membership, RoleName};
+use crate::{Cluster, Edition, Peer, Shard, StoreKind};
+
+impl Cluster {
+    /// Whether the role's rows are in the node's schema. A move there has nothing to copy.
+    pub fn shares_schema(&self, role: Peer, node: usize) -> bool {
+        self.postgres(role).is_some_and(|url| self.nodes()[node].postgres.as_deref() == Some(url))
+    }
+
+    /// Checks that a node with a database may take a copy of this shard: a new one, or that which is `moving`.
+    pub(super) fn may_keep_in_postgres(
+        &self,
+        (shard, moving): (RoleName, Option<Peer>),
+        node: usize,
+    ) -> Result<(), ChangeError> {
+        let target = &self.nodes()[node];
+        allow!(
+            self.editions().written >= Edition::SECOND
+                || moving.is_some_and(|it| !self.shares_schema(it, node)),
+            "{} can keep {shard} in PostgreSQL only after `meridian upgrade finish`",
+            target.name
+        );
+        let others = self.holders(self.region_of(node), shard).filter(|it| Some(*it) != moving);
+        for host in others.flat_map(|it| [self.host(it), self.eventual_host(it)]).flatten() {
+            let host = &self.nodes()[host];
+            allow!(
+                host.postgres != target.postgres,
+                "{} already keeps {shard} in that schema",
+                host.name
+            );
+        }
+        Ok(())
+    }
+
+    pub(super) fn add_sql_copy(&mut self, shard: Shard, node: usize) -> Result<(), ChangeError> {
+        let (target, role) = (self.present(node)?, RoleName::Store(StoreKind::Kv, shard));
+        let name = &target.name;
+        allow!(self.membership(node) == Membership::Member, "{name} is leaving");
+        allow!(target.postgres.is_some(), "{name} has no database");
+        allow!(self.serving(StoreKind::Kv).has(role), "{role} does not serve");
+        allow!(
+            self.building(StoreKind::Kv).is_none(),
+            "other kv shards are being built; wait for them, or run `meridian reshard --abandon`"
+        );
+        self.may_keep_in_postgres((role, None), node)?;
+        let copy = self.next_holder(role.nth(self.region_of(node), 0))?;
+        self.set_host(copy, Some(node));
+        Ok(())
+    }
+
+    pub(super) fn drop_sql_copy(&mut self, copy: Peer) -> Result<(), ChangeError> {
+        allow!(self.postgres(copy).is_some(), "{copy} is not kept in PostgreSQL");
+        allow!(
+            self.editions().written >= Edition::SECOND,
+            "a copy in PostgreSQL can be dropped only after `meridian upgrade finish`"
+        );
+        allow!(self.move_of(copy).is_none(), "{copy} is moving");
+        self.set_host(copy, None);
+        Ok(())
+    }
+}
