@@ -27,7 +27,7 @@ pub(crate) async fn run(supervisor: &mut Supervisor, repair_after: Duration) -> 
     let mut agent = Agent::new(admin.index, BootId(rand::random()), repair_after, clock.now());
     let (inbox, mut items) = (&admin.transport.local.agent, Vec::new());
     let (mut roles, mut effects) = (Vec::new(), Vec::new());
-    while !supervisor.is_saved || admin.cluster().membership(admin.index) != Membership::Removed {
+    while admin.cluster().membership(admin.index) != Membership::Removed {
         let _ = timeout_at(clock.deadline(agent.wake_at()), inbox.arrival()).await;
         inbox.take(&mut items);
         let messages = Vec::from_iter(items.drain(..).filter_map(|item| match item {
