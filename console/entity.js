@@ -101,7 +101,10 @@ async function archive({ entity, at, state }) {
     if (remove) replayed.clear();
     for (const [name, value] of Object.entries(set ?? {})) replayed.set(name, value);
   }
-  const names = new Set([...replayed.keys(), ...Object.keys(state)]);
+  // The changes that set older values are past the retention.
+  const forgotten = items[0].forgotten ? items[0].position : -1;
+  const kept = Object.keys(state).filter((name) => state[name].version > forgotten);
+  const names = new Set([...replayed.keys(), ...kept]);
   const agrees = [...names].every((name) => holds(state, name, replayed.get(name) ?? null));
   return checked(agrees, h('p.note', `${counted(items.length, 'change')}, newest first`), changes);
 }

@@ -393,3 +393,17 @@ def test_a_cluster_that_is_no_demo_has_a_console_and_no_faults(tmp_path, page):
         expect(page.locator(".region")).to_have_count(1)
         expect(page.locator("[data-fault], [data-heal]")).to_have_count(0)
         assert httpx.post(f"{alone.url()}/admin/faults", json={"fault": None}).status_code == 404
+
+
+def test_an_archive_agrees_though_the_retention_has_deleted_early_changes(tmp_path, page):
+    with Cluster.alone(tmp_path) as alone, alone.client() as client:
+        client.write(update("crate/1").set(carrier="north", status="new"))
+        alone.run("retention", "set", "1s")
+        eventually("it is trimmed", lambda: "forgotten" in str(alone.run("history", "crate/1")))
+        alone.run("retention", "set", "forever")
+        client.write(update("crate/1").set(status="loaded"))
+        visit(page, alone.url())
+        look_up(page, "crate/1")
+        archive = page.locator("[data-view=archive]")
+        expect(archive).to_contain_text("past the retention")
+        assert archive.locator(".pill").text_content() == "agrees"
