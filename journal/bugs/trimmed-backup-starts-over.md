@@ -6,13 +6,13 @@ An independent test of the operator's tools. The first backup of a cluster with 
 ## Cause
 A part of a base is the state at no position, so a recipient commits nothing until it has the whole base.
 
-## Not fixed yet
-These were weighed, and neither was built.
+## Fix
+A backup answers no queries, so it now commits each object of a base. Its next pull carries a fingerprint of that part: the base's position, and the checksum of the writes so far. A donor with the same goes on from there, and any other sends its own base whole.
 
-| choice | why not |
-|---|---|
-| Commit each object, and go on from any donor. | Copies trim at different positions, so the start of one base need not fit the end of another. Their checksums could not be compared either. |
-| Go on only from a donor that has the same base. | A pull must then name the recipient's base, and `Store::checkpoint_after` takes only a position. This is the one to try. |
+Going on from any donor was turned down. Copies trim at different positions, so the start of one base need not fit the end of another.
 
 ## Test
-`a_first_backup_goes_on_from_the_middle_of_a_trimmed_base`, in `crates/stores/src/archive/backup/tests.rs`, is expected to fail.
+`a_first_backup_goes_on_from_the_middle_of_a_trimmed_base`, in `crates/stores/src/archive/backup/tests.rs`.
+
+## Cost
+A manifest is written for each object of a base. It still starts over if the donor has trimmed again, or if the cluster writes edition 1.

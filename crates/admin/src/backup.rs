@@ -206,6 +206,7 @@ impl BackupRun<'_> {
             "{place} is from another cluster: use a new folder"
         );
         let (advanced, tried) = (Cell::new(Instant::now()), Cell::new(0));
+        let mut furthest = backup.saved().position;
         loop {
             let before = backup.saved();
             let attempt = async {
@@ -219,7 +220,8 @@ impl BackupRun<'_> {
             let Err(error) = attempt.await else {
                 return Ok(backup.start()..=backup.saved().position);
             };
-            if backup.saved().position > before.position {
+            if backup.saved().position > furthest {
+                furthest = backup.saved().position;
                 advanced.set(Instant::now());
             }
             // Each copy forgets at its own pace, so all are asked.
@@ -286,7 +288,12 @@ impl BackupRun<'_> {
 
     async fn pull(&self, donor: Peer, backup: &Arc<ShardWriter>) -> Result<()> {
         let from = ArchiveCopy { cluster: self.cluster.id(), peer: donor };
-        let request = PullRequest { from, after: backup.saved().position };
+        let (mut after, base_part) = (backup.saved().position, backup.base_part());
+        if base_part.is_some() && self.cluster.editions().written < Edition::SECOND {
+            // A node of 0.2.0 would take part of a base for a whole history.
+            after = Position::ZERO;
+        }
+        let request = PullRequest { from, after, base_part };
         let server = host_of(self.cluster, donor)?;
         let mut download =
             Download::begin(server, PULL_PATH, Some(serde_json::to_vec(&request)?), SILENCE)
@@ -301,7 +308,7 @@ impl BackupRun<'_> {
             // The donor has taken its checkpoint by now, so no loss can come between the check and that.
             if chunk.number == 0 {
                 match backup.continuation(&chunk)? {
-                    Continuation::Checked => {}
+                    Continuation::Checked | Continuation::OtherBase => {}
                     Continuation::Unchecked => self.require_in_log(backup).await?,
                     Continuation::Broken => bail!(ForgottenByDonor),
                 }

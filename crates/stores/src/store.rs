@@ -100,6 +100,15 @@ pub trait Store: Send + Sync {
         self.checkpoint()
     }
 
+    /// The same, for a backup that may have [part of a base](crate::backup::ShardWriter::base_part).
+    fn backup_after(
+        &self,
+        after: Position,
+        _base_part: Option<u64>,
+    ) -> Result<Option<Box<dyn Checkpoint>>> {
+        self.checkpoint_after(after)
+    }
+
     /// An archive's saved writes to `buckets` after a position, for a [`Replay`](crate::Replay) into a
     /// store of some kind. After 0 they begin with the import. `None` if it has not saved that far, or
     /// is no archive.

@@ -40,6 +40,8 @@ pub struct ArchiveCopy {
 pub struct PullRequest {
     pub from: ArchiveCopy,
     pub after: Position,
+    /// Present if that is inside a base.
+    pub base_part: Option<u64>,
 }
 
 #[derive(Clone, Copy, Serialize, Deserialize)]
@@ -105,10 +107,10 @@ pub(super) fn routes() -> Router<Arc<Admin>> {
 
 async fn pull(
     admin: State<Arc<Admin>>,
-    Json(PullRequest { from, after }): Json<PullRequest>,
+    Json(PullRequest { from, after, base_part }): Json<PullRequest>,
 ) -> Result<Body, Refusal> {
     let inbox = inbox_of(&admin, from)?;
-    let checkpoint = on_store(&inbox, move |store| store.checkpoint_after(after)).await?;
+    let checkpoint = on_store(&inbox, move |store| store.backup_after(after, base_part)).await?;
     let behind = || (StatusCode::SERVICE_UNAVAILABLE, format!("it has not saved through {after}"));
     let frames = try_unfold(Some(checkpoint.ok_or_else(behind)?), move |unfinished| {
         let inbox = Arc::clone(&inbox);

@@ -479,8 +479,18 @@ impl Store for Archive {
     }
 
     fn checkpoint_after(&self, after: Position) -> Result<Option<Box<dyn Checkpoint>>> {
+        self.backup_after(after, None)
+    }
+
+    fn backup_after(
+        &self,
+        after: Position,
+        base_part: Option<u64>,
+    ) -> Result<Option<Box<dyn Checkpoint>>> {
         let export = self.export().filter(|export| export.mark().position >= after);
-        export.map(|export| Ok(Box::new(export.after(after, self.sizes)?) as _)).transpose()
+        export
+            .map(|export| Ok(Box::new(export.after(after, base_part, self.sizes)?) as _))
+            .transpose()
     }
 
     fn replay_after(

@@ -93,12 +93,18 @@ impl ArchiveExport {
     }
 
     /// Leaves out the writes through `after`, unless that is 0: an import may yet be undone there.
-    /// Nor if the changes just after it are forgotten: the recipient must then take the base.
-    pub(super) fn after(mut self, after: Position, sizes: ArchiveSizes) -> Result<Self> {
+    /// Nor if the changes just after it are forgotten: the recipient must then take the base,
+    /// unless it has just the [start](base_part) of this one.
+    pub(super) fn after(
+        mut self,
+        after: Position,
+        part: Option<u64>,
+        sizes: ArchiveSizes,
+    ) -> Result<Self> {
         if after == Position::ZERO {
             self.begin[0] = ChunkBody::Begin(Some(Default::default()));
         }
-        if after == Position::ZERO || after < self.catalog.forgotten.through {
+        if after == Position::ZERO || base_part(&self.catalog, after) != part {
             return Ok(self);
         }
         let mut skipped = self.catalog.forgotten.writes;
@@ -155,6 +161,14 @@ impl ArchiveExport {
     }
 }
 
+/// A fingerprint of the base's writes through a position, if that is inside it. Copies trim at different
+/// positions, so the start of one's base need not fit the end of another's.
+pub(super) fn base_part(catalog: &Catalog, through: Position) -> Option<u64> {
+    let objects = catalog.objects.iter().take_while(|it| it.first_position <= through);
+    let writes: WritesChecksum = objects.map(|it| it.writes).sum();
+    (through < catalog.forgotten.through).then(|| codec::fingerprint(&(catalog.forgotten, writes)))
+}
+
 /// An object in memory, of the writes that `object` has after a position.
 fn cut(
     object: &ObjectMeta,
@@ -192,6 +206,8 @@ pub(super) struct ArchiveRestore {
     pub(super) chunks: u64,
     /// Whether each object is to be committed as it arrives.
     pub(super) is_incremental: bool,
+    /// Even those of a base. That is for a backup, which answers no queries.
+    pub(super) keeps_base_part: bool,
     pub(super) catalog: Catalog,
     arriving: Option<ArrivingObject>,
     merges: TierMerges,
@@ -206,7 +222,14 @@ struct ArrivingObject {
 
 impl ArchiveRestore {
     pub(super) fn onto(catalog: Catalog, is_incremental: bool) -> Self {
-        Self { chunks: 1, is_incremental, catalog, arriving: None, merges: TierMerges::default() }
+        Self {
+            chunks: 1,
+            is_incremental,
+            keeps_base_part: false,
+            catalog,
+            arriving: None,
+            merges: TierMerges::default(),
+        }
     }
 
     /// Takes a chunk other than the first or the last. Returns whether the catalog has reached a
@@ -236,7 +259,8 @@ impl ArchiveRestore {
             }
         }
         // A part of a base is the state at no position.
-        Ok(has_advanced && self.catalog.mark.position >= self.catalog.forgotten.through)
+        let is_whole = self.catalog.mark.position >= self.catalog.forgotten.through;
+        Ok(has_advanced && (is_whole || self.keeps_base_part))
     }
 
     pub(super) fn end(mut self, mark: Watermark, time: LogTime) -> Result<Catalog> {

@@ -290,15 +290,19 @@ fn a_backup_that_mixes_two_histories_restores_only_the_first() {
     assert_eq!([2_040, 2_041].map(|it| backup.history(Position(it)).is_ok()), [true, false]);
 }
 
-/// Gives the shard at `to` the donor's chunks, but for the last few.
-fn pull(donor: &dyn Store, to: &Location, left_out: usize) -> crate::Result<()> {
+fn pull(donor: &dyn Store, to: &Location) -> crate::Result<()> {
+    pull_part(donor, to, |chunks| chunks)
+}
+
+/// Gives the shard at `to` so many of the donor's chunks.
+fn pull_part(donor: &dyn Store, to: &Location, count: fn(usize) -> usize) -> crate::Result<()> {
     let shard = ShardWriter::open(to, &spec(0, 1))?;
-    let mut checkpoint = donor.checkpoint_after(shard.saved().position)?.unwrap();
+    let mut checkpoint = donor.backup_after(shard.saved().position, shard.base_part())?.unwrap();
     let mut chunks = vec![checkpoint.next_chunk()?];
     while !chunks.last().unwrap().last {
         chunks.push(checkpoint.next_chunk()?);
     }
-    chunks[..chunks.len() - left_out].iter().try_for_each(|chunk| shard.take(chunk))
+    chunks[..count(chunks.len())].iter().try_for_each(|chunk| shard.take(chunk))
 }
 
 #[test]
@@ -310,21 +314,37 @@ fn a_cluster_that_was_put_back_and_lost_only_empty_folds_extends_its_backup() {
     shard.apply(FoldNumber(4), &vec![empty; 9]).unwrap();
     shard.save().unwrap();
     extend(&*donor, 4..=4, Buckets::ALL);
-    pull(&*donor, &Location::Folder(backup.path().into()).shard(0), 0).unwrap();
+    pull(&*donor, &Location::Folder(backup.path().into()).shard(0)).unwrap();
     assert_eq!(open(backup.path()).unwrap().last_known(), Position(4_040));
 }
 
 #[test]
-#[should_panic(expected = "the base starts over")]
 fn a_first_backup_goes_on_from_the_middle_of_a_trimmed_base() {
     let folder = tempfile::tempdir().unwrap();
-    let [from, to] = [0, 1].map(|nth| Location::Folder(folder.path().into()).shard(nth));
+    let shard = |nth| Location::Folder(folder.path().into()).shard(nth);
     let end = write_backup(folder.path(), 1, 9)[0].saved().position;
-    let donor = from.open_archive(&spec(0, 1)).unwrap();
-    Arc::make_mut(&mut crate::lock(&donor.live).saved).forgotten.through = end;
-    pull(&donor, &to, 2).unwrap();
-    let kept = ShardWriter::open(&to, &spec(0, 1)).unwrap().saved().position;
-    assert!(kept > Position::ZERO, "the base starts over");
+    let donor = Arc::new(shard(0).open_archive(&spec(0, 1)).unwrap());
+    let trim = |at| Arc::make_mut(&mut crate::lock(&donor.live).saved).forgotten.through = at;
+    let first = Position(8_040);
+    for (nth, base, expected) in [
+        (1, first, Continuation::Checked),
+        (2, end, Continuation::OtherBase),
+        (3, Position(1), Continuation::OtherBase),
+    ] {
+        trim(first);
+        pull_part(&*donor, &shard(nth), |chunks| chunks / 2).unwrap();
+        let writer = ShardWriter::open(&shard(nth), &spec(0, 1)).unwrap();
+        let kept = writer.saved().position;
+        assert!(Position::ZERO < kept && kept < first, "the base starts over");
+        trim(base);
+        let mut rest = donor.backup_after(kept, writer.base_part()).unwrap().unwrap();
+        assert!(writer.continuation(&rest.next_chunk().unwrap()).unwrap() == expected);
+        let [resumed, unbroken] = [nth, nth + 3].map(|nth| {
+            pull(&*donor, &shard(nth)).unwrap();
+            histories(&[Arc::new(shard(nth).open_archive(&spec(0, 1)).unwrap())], end)
+        });
+        assert_eq!(resumed, unbroken);
+    }
 }
 
 /// A backup whose folds have these marks, and no writes.
@@ -428,7 +448,7 @@ fn a_check_finds_that_a_shard_with_no_checksum_was_extended_from_another_branch(
     let donor = from.open_archive(&spec(0, 1)).unwrap();
     extend(&donor, 4..=4, Buckets::ALL);
     Arc::make_mut(&mut crate::lock(&donor.live).saved).forgotten.is_uncounted = true;
-    pull(&donor, &to, 0).unwrap();
+    pull(&donor, &to).unwrap();
     rewrite_summary(backup.path(), |it| BackupSummary { position: Position(4_040), ..it });
     assert!(open(backup.path()).unwrap().check(drop).is_err(), "it mixes two branches");
 }

@@ -7,7 +7,7 @@ use meridian_protocol::records::Watermark;
 
 use super::Location;
 use crate::archive::Archive;
-use crate::archive::transfer::ChunkBody;
+use crate::archive::transfer::{ChunkBody, base_part};
 use crate::{Chunk, Result, Store, StoreSpec, lock};
 
 pub struct ShardWriter(Archive);
@@ -21,6 +21,8 @@ pub enum Continuation {
     Unchecked,
     /// The donor has forgotten those that come next, and would replace them all.
     Broken,
+    /// They are only part of a base, which the donor's replaces.
+    OtherBase,
 }
 
 impl ShardWriter {
@@ -36,6 +38,12 @@ impl ShardWriter {
     /// The first position whose state it has.
     pub fn start(&self) -> Position {
         lock(&self.0.live).saved.forgotten.through
+    }
+
+    /// Tells a donor which base it has the start of, if a run ended inside one.
+    pub fn base_part(&self) -> Option<u64> {
+        let saved = lock(&self.0.live).saved.clone();
+        base_part(&saved, saved.mark.position)
     }
 
     /// Its last write on each timeline that it names, in order, and then its end. A log that has the
@@ -57,6 +65,7 @@ impl ShardWriter {
             ChunkBody::Begin(Some((Position::ZERO, _))) => Continuation::Checked,
             ChunkBody::Begin(Some((_, Some(_)))) if has_checksum => Continuation::Checked,
             ChunkBody::Begin(Some(_)) => Continuation::Unchecked,
+            _ if self.base_part().is_some() => Continuation::OtherBase,
             _ => Continuation::Broken,
         })
     }
@@ -68,6 +77,7 @@ impl ShardWriter {
         if let Some(incoming) = lock(&self.0.writer).incoming.as_mut().filter(|_| chunk.number == 0)
         {
             incoming.catalog.mark.fold = FoldNumber::ZERO;
+            (incoming.is_incremental, incoming.keeps_base_part) = (true, true);
         }
         Ok(())
     }
