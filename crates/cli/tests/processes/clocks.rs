@@ -46,3 +46,18 @@ async fn a_jump_of_the_date_restarts_every_replica_and_small_steps_restart_none(
     crate::harness::eventually("every replica is a new boot", are_new).await;
     demo.gateway("west-1").commit_something().await;
 }
+
+// Known issue: date-step-restarts.
+#[cfg(target_os = "linux")]
+#[tokio::test]
+#[should_panic(expected = "a wrong clock stopped the writes")]
+async fn two_regions_go_on_after_a_jump_of_the_date() {
+    let source = include_str!("stepped_date.c");
+    let demo = DemoProcess::under(source, |root| vec![("STEPS", root.join("steps"))]);
+    demo.fault("kill west");
+    demo.gateway("east-1").commit_something().await;
+    std::fs::write(demo.root.path().join("steps"), [0; 60]).unwrap();
+    let write = serde_json::json!({"entity": "slot/7", "set": {"n": 1}});
+    let (code, answer) = demo.gateway("east-1").send("write", write.to_string().into()).await;
+    assert_eq!(code, 200, "a wrong clock stopped the writes: {answer}");
+}
