@@ -23,6 +23,7 @@ pub mod timing;
 mod trouble;
 pub mod turns;
 mod unpacked;
+mod unreadable;
 pub mod work;
 
 pub use fitness::{Advantage, Fitness, Obstacles};
@@ -41,3 +42,4 @@ pub use preemption::Preemption;
 pub use role::{AdminCommand, BootId, DateStep, Effect, Input, Role, SendTo};
 pub use trouble::Trouble;
 pub use unpacked::{UnpackedBatch, WriteSlice};
+pub use unreadable::{OrUnreadable, UnreadableRecord};

@@ -9,9 +9,8 @@ use meridian_model::api::{IdempotencyKey, StoredKey};
 use meridian_model::codec::{self, RawBytes};
 use serde::Deserialize;
 
+use crate::OrUnreadable;
 use crate::records::Batch;
-
-const WELL_FORMED: &str = "a leader encoded the batch";
 
 #[derive(Debug, Default)]
 pub struct UnpackedBatch {
@@ -98,10 +97,10 @@ impl<'a> WriteSlice<'a> {
 
 #[inline]
 fn take<'a, T: Deserialize<'a>>(rest: &mut &'a [u8]) -> T {
-    codec::take(rest).expect(WELL_FORMED)
+    codec::take(rest).or_unreadable()
 }
 
 #[inline]
 fn take_write<'a>(rest: &mut &'a [u8]) -> (&'a [u8], &'a [u8]) {
-    codec::take_bytes(rest).zip(codec::take_bytes(rest)).expect(WELL_FORMED)
+    codec::take_bytes(rest).zip(codec::take_bytes(rest)).or_unreadable()
 }

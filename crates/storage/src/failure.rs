@@ -1,10 +1,13 @@
 //! Failures that restart a role, empty its folder, or stop the whole process.
 
+use std::any::Any;
+use std::cell::Cell;
 use std::fmt::Display;
 use std::panic::{self, AssertUnwindSafe};
 use std::thread::{self, JoinHandle};
 
 use meridian_model::UnknownVersion;
+use meridian_protocol::UnreadableRecord;
 
 use crate::StoreError;
 use crate::space::is_full;
@@ -23,6 +26,9 @@ pub enum RoleFailure {
     /// The role restarts from its durable state.
     #[error("it cannot import {0}")]
     Import(String),
+    /// The role restarts from its durable state. It is not emptied: its peers may have the same record.
+    #[error("a record of its log does not decode")]
+    Unreadable,
     /// The process stops. After a failed write or sync, the disk's contents are unknown.
     #[error("its disk failed: {0}")]
     Disk(String),
@@ -70,10 +76,23 @@ impl RoleFailure {
     }
 }
 
+thread_local!(static IS_CATCHING: Cell<bool> = const { Cell::new(false) });
+
 /// After an `Err`, whatever `work` was changing must be dropped without being used.
 pub fn catch<T>(work: impl FnOnce() -> T) -> Result<T, RoleFailure> {
-    panic::catch_unwind(AssertUnwindSafe(work))
-        .map_err(|payload| *payload.downcast().unwrap_or_else(|other| panic::resume_unwind(other)))
+    let was_catching = IS_CATCHING.replace(true);
+    let result = panic::catch_unwind(AssertUnwindSafe(work));
+    IS_CATCHING.set(was_catching);
+    result.map_err(|payload| match payload.downcast() {
+        Ok(failure) => *failure,
+        Err(other) if other.is::<UnreadableRecord>() => RoleFailure::Unreadable,
+        Err(other) => panic::resume_unwind(other),
+    })
+}
+
+/// Whether [`catch`] will turn a panic on this thread into the failure of one role.
+pub fn will_be_caught(payload: &dyn Any) -> bool {
+    payload.is::<UnreadableRecord>() && IS_CATCHING.get()
 }
 
 /// Stops the process at once. Peers see a crash, which they are built to survive.

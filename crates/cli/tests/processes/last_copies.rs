@@ -5,6 +5,9 @@ use std::num::NonZeroU32;
 use std::path::{Path, PathBuf};
 
 use meridian_model::Cluster;
+use meridian_protocol::disk::{DiskChange, SyncId, TapeId, TapeRecord};
+use meridian_storage::log::LogStore;
+use meridian_storage::space::SpaceMonitor;
 use rustix::process::Signal;
 use serde_json::json;
 use tempfile::TempDir;
@@ -139,6 +142,36 @@ async fn a_damaged_log_with_no_other_replica_stops_its_node_and_is_left_alone() 
     node.refuses("no other copy", "hub").await;
     fs::remove_file(stray).unwrap();
     node.serves_its_write().await;
+}
+
+/// The record has a good checksum, as one that a faulty peer had sent would.
+#[tokio::test]
+async fn a_record_that_does_not_decode_stops_only_its_role() {
+    let demo = DemoProcess::start();
+    demo.gateway("west-1").commit_something().await;
+    demo.fault("kill west-1");
+    let folder = demo.path("west-1");
+    let is_free = async || File::open(&folder).unwrap().try_lock().ok();
+    eventually("the node has ended", is_free).await;
+    let space = SpaceMonitor::watch(&folder, None).unwrap();
+    let (log, found) =
+        LogStore::open(&folder.join("hub"), &space, false, Default::default(), drop).unwrap();
+    let tape = TapeId::VerdictBatches;
+    let first = found.tapes.get(&tape).and_then(|it| it.last).unwrap_or_default().next();
+    let records =
+        vec![TapeRecord { term: 0, context: Default::default(), data: vec![0xff; 3].into() }];
+    log.write(vec![DiskChange::Append { tape, first, records }], Some(SyncId::default())).await;
+    log.close();
+
+    let node = demo.cluster.node_named("west-1").unwrap();
+    demo.command("heal");
+    let said = async || demo.logged("does not decode").pop().or(demo.logged("is stopping:").pop());
+    let said = eventually("the hub meets the record", said).await;
+    assert!(said.contains("trying again"), "{said}");
+    let api = &demo.cluster.nodes()[node].api;
+    eventually("it serves", async || (get(api, "/servingz").await.0 == 200).then_some(())).await;
+    demo.gateway("west-1").commit_something().await;
+    assert_eq!(get(api, "/readyz").await.0, 503);
 }
 
 #[tokio::test]

@@ -9,9 +9,8 @@ use meridian_model::{Date, Outcome, Position, Region};
 use super::cursor::Cursor;
 use super::{FlatKey, FlatProposal};
 use crate::DenialReason;
+use crate::OrUnreadable;
 use crate::records::{FoldLayout, ReplyTo, Watermark};
-
-const WELL_FORMED: &str = "only a certifier makes verdicts";
 
 #[derive(Clone, Debug, Default, PartialEq)]
 pub struct FlatVerdictBatch {
@@ -39,7 +38,7 @@ impl FlatVerdictBatch {
     /// Panics as [`records::read`](crate::records::read) does.
     pub fn read(record: Bytes) -> Self {
         let mut bytes = Cursor(&record);
-        let (layout, horizon, count): (_, _, usize) = bytes.decode().expect(WELL_FORMED);
+        let (layout, horizon, count): (_, _, usize) = bytes.decode().or_unreadable();
         let offset = |bytes: Cursor<'_>| record.len() - bytes.0.len();
         let mut verdict = || {
             let (position, origin, caller) = bytes.decode()?;
@@ -56,14 +55,14 @@ impl FlatVerdictBatch {
             })
         };
         let mut verdicts = Vec::new();
-        (0..count).for_each(|_| verdicts.push(verdict().expect(WELL_FORMED)));
-        let (import, date) = codec::decode(bytes.0).expect(WELL_FORMED);
+        (0..count).for_each(|_| verdicts.push(verdict().or_unreadable()));
+        let (import, date) = codec::decode(bytes.0).or_unreadable();
         Self { layout, horizon, verdicts, import, date, record }
     }
 
     /// `verdict` must be one of this batch's, here and below.
     pub fn key(&self, verdict: &FlatVerdict) -> FlatKey<'_> {
-        codec::decode(self.encoded_key(verdict)).expect(WELL_FORMED)
+        codec::decode(self.encoded_key(verdict)).or_unreadable()
     }
 
     pub(super) fn encoded_key(&self, verdict: &FlatVerdict) -> &[u8] {
@@ -94,15 +93,15 @@ impl<'a> FlatWrite<'a> {
     /// The write that `bytes` start with.
     #[inline]
     pub fn first(bytes: &'a [u8]) -> Self {
-        Self::parse(&mut Cursor(bytes)).expect(WELL_FORMED)
+        Self::parse(&mut Cursor(bytes)).or_unreadable()
     }
 
     /// The writes in the encoding of a list.
     #[inline]
     pub fn list(encoding: &'a [u8]) -> impl Iterator<Item = Self> {
         let mut bytes = Cursor(encoding);
-        let count = bytes.length().expect(WELL_FORMED);
-        (0..count).map(move |_| Self::parse(&mut bytes).expect(WELL_FORMED))
+        let count = bytes.length().or_unreadable();
+        (0..count).map(move |_| Self::parse(&mut bytes).or_unreadable())
     }
 
     #[inline(always)]

@@ -10,7 +10,7 @@ use bytes::Bytes;
 use meridian_model::codec::{self, RawBytes, Trailing};
 use meridian_model::{Bucket, Buckets, Date, LogTime, Position, Region, RequestId};
 use meridian_protocol::records::{BatchRun, LogHash, Watermark};
-use meridian_protocol::{UnpackedBatch, WriteSlice};
+use meridian_protocol::{OrUnreadable, UnpackedBatch, WriteSlice};
 use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
 
@@ -61,7 +61,7 @@ pub(super) fn splice(
     most_bytes: usize,
 ) -> Vec<Bytes> {
     let RawCommitBatch { after, through, parent, hash, time, runs, entries, import, date, .. } =
-        codec::decode(commit_batch).expect("a tape holds records of one type");
+        codec::decode(commit_batch).or_unreadable();
     let batches = Vec::from_iter(runs.iter().map(batches));
     let plain_writes: usize = runs.iter().map(|run| run.growth.writes() as usize).sum();
     let mut parts =

@@ -7,7 +7,7 @@ use std::thread::JoinHandle;
 
 use meridian_protocol::Effect;
 use meridian_roles::VerdictStage;
-use meridian_storage::failure::spawn_thread;
+use meridian_storage::failure::{catch, spawn_thread};
 
 use super::role::RoleHost;
 use crate::inbox::InboxItem;
@@ -24,7 +24,11 @@ impl CertifierThread {
             let mut effects = Vec::new();
             for mut stage in lent {
                 let now = host.clock.now();
-                stage.run(now, &mut effects);
+                if let Err(failure) = catch(|| stage.run(now, &mut effects)) {
+                    effects.clear();
+                    host.inbox.put(InboxItem::Failed(failure));
+                    continue;
+                }
                 for effect in effects.drain(..) {
                     let Effect::Send { to, message } = effect else {
                         unreachable!("it only sends")
