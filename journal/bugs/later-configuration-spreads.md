@@ -24,12 +24,12 @@ A node that reaches no hub's node, in any region, hears of no change.
 
 Its node had no hub when the snapshots were taken, so it is easily left out, and it passed the lost configuration on until the log had gone on.
 A node now believes one sender only if its own configuration gives that a hub too, or is moving one there. Otherwise most hubs of the sender's region must send the same version.
-Believing only the hubs that it knows would strand it once those have moved. A node whose own hub is empty believes any hub, since it has no log to prefer.
+Believing only the hubs that it knows would strand it once those have moved. An emptied hub gets no exception, since the others would then believe that.
 
-`a_hub_that_a_lost_change_placed_does_not_spread_that_before_the_log_goes_on` and `hubs_that_have_moved_are_believed_together_or_by_a_node_whose_hub_is_empty` hold the rule.
-It costs a node that knows none of the running hubs a wait for a second one.
+`a_hub_that_a_lost_change_placed_does_not_spread_that_before_the_log_goes_on` and `hubs_that_have_moved_are_believed_together` hold the rule.
+It costs a node that knows none of the running hubs a wait for a second one, or a start with `--join`.
 
 ## What is left
 
-Two such hubs of one region, or one beside an emptied hub, still spread their configuration. A node that hears most of a region's hubs hears just what it would if it alone had been put back, and must then believe them.
-An emptied hub cannot tell either which of its peers has the older disk. Such a cluster has not been put back whole, and [the fault model](../../docs/operations/fault-model.md) says so.
+Two such hubs of one region still spread their configuration. A node that hears most of a region's hubs hears just what it would if it alone had been put back, and must then believe them.
+Such a cluster has not been put back whole, and [the fault model](../../docs/operations/fault-model.md) says so.

@@ -13,4 +13,4 @@ No planned move leaves a shard in fewer zones. A repair does so only if no other
 `only_a_repair_leaves_a_shard_in_fewer_zones`, in `crates/steward/src/tests.rs`.
 
 ## Cost
-`node remove` and `node replace` are refused where they would do that to a running node's copy. Copies that were gathered earlier stay where they are.
+`node remove` and `node replace` are refused where they would do that to a running node's copy. Copies that were gathered earlier stay where they are, and `status` names them.

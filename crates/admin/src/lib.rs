@@ -21,6 +21,7 @@ mod stalls;
 mod status;
 mod times;
 mod upgrade;
+mod zones;
 
 pub use backup::back_up;
 pub use bootstrap::{bootstrap, found};
@@ -35,6 +36,7 @@ pub use restore::{RestoreProgress, restore};
 pub use sets::SetSummary;
 pub use status::{ClusterStatus, POLL, send_command, vouch, wait_for};
 pub use upgrade::{UpgradeSummary, finish_upgrade};
+pub use zones::finding_on_zones;
 
 pub fn new_cluster_id() -> ClusterId {
     ClusterId(rand::rng().random_range(1..1 << 53))

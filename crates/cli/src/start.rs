@@ -12,8 +12,8 @@ use meridian_lab::local::{control::DemoControl, follow_parent};
 use meridian_model::cluster::{self, ClusterFile};
 use meridian_model::{Attributes, Cluster, Region};
 use meridian_server::{
-    ListenAddresses, Node, Protection, Provenance, cluster_of_folder, memory_share,
-    saved_configuration, write_durably,
+    ListenAddresses, Node, Protection, Provenance, cluster_of_folder, joined_configuration,
+    keep_joined_configuration, memory_share, saved_configuration, write_durably,
 };
 use meridian_steward::REPAIR_AFTER;
 use meridian_stores::Recipes;
@@ -93,18 +93,20 @@ pub(crate) fn run(context: &GlobalArgs, args: StartArgs) -> Result<Exit> {
                 std::thread::spawn(follow_parent);
             }
             let file = file.as_deref().unwrap_or(Path::new("cluster.toml"));
-            let cluster = Arc::new(match (saved_configuration(&dir)?, &args.join) {
-                (Some(saved), Some(_)) => {
-                    // It has no cluster file to say that the cluster has been secured since.
-                    let mut config = saved.configuration().clone();
-                    config.file.secure |= context.has_secrets(file);
-                    Cluster::configured(config)?
-                }
-                (None, Some(address)) => {
-                    join::configuration(context.any_credentials(file)?, address, &name)?
-                }
-                (saved, None) => updated(read_cluster(file)?, saved),
-            });
+            let joined = || args.join.as_ref().and_then(|_| joined_configuration(&dir));
+            let cluster =
+                Arc::new(match (saved_configuration(&dir)?.or_else(joined), &args.join) {
+                    (Some(saved), Some(_)) => {
+                        // It has no cluster file to say that the cluster has been secured since.
+                        let mut config = saved.configuration().clone();
+                        config.file.secure |= context.has_secrets(file);
+                        Cluster::configured(config)?
+                    }
+                    (None, Some(address)) => {
+                        join::configuration(context.any_credentials(file)?, address, &name)?
+                    }
+                    (saved, None) => updated(read_cluster(file)?, saved),
+                });
             require_well_spelled(cluster.attributes())
                 .unwrap_or_else(|error| tracing::warn!("{error}"));
             let secrets = cluster.is_secure().then(|| context.secrets_for(file));
@@ -120,6 +122,11 @@ pub(crate) fn run(context: &GlobalArgs, args: StartArgs) -> Result<Exit> {
                 protection,
                 &listen,
             )?;
+            if args.join.is_some()
+                && let Err(error) = keep_joined_configuration(&dir, &cluster)
+            {
+                tracing::warn!("cannot keep the configuration that this node joined with: {error}");
+            }
             let node =
                 node.repairing_after(Duration::from_secs(args.repair_after)).with_version(&VERSION);
             #[cfg(feature = "lab")]

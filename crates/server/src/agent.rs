@@ -26,6 +26,7 @@ pub(crate) async fn run(supervisor: &mut Supervisor, repair_after: Duration) -> 
     tokio::spawn(measure_disk(Arc::clone(&admin), Arc::clone(&supervisor.folder)));
     let mut agent = Agent::new(admin.index, BootId(rand::random()), repair_after, clock.now());
     let (inbox, mut items) = (&admin.transport.local.agent, Vec::new());
+    let keyring = admin.transport.local.keyring.as_ref();
     let (mut roles, mut effects) = (Vec::new(), Vec::new());
     while admin.cluster().membership(admin.index) != Membership::Removed {
         let _ = timeout_at(clock.deadline(agent.wake_at()), inbox.arrival()).await;
@@ -45,6 +46,7 @@ pub(crate) async fn run(supervisor: &mut Supervisor, repair_after: Duration) -> 
             roles: roles.clone(),
             leftovers: supervisor.leftovers().await?,
             disk: lock(&admin.disk_use).clone(),
+            certified_names: keyring.and_then(|it| it.status().certified_names),
             ..NodeReport::default()
         };
         let retries_saving = !supervisor.is_saved && now >= agent.wake_at();

@@ -214,8 +214,6 @@ impl Agent {
             NodeMessage::Configuration(theirs) => {
                 let Ok(theirs) = Cluster::configured(*theirs) else { return };
                 let log = own.roles.iter().find_map(|hub| hub.logged.filter(|_| hub.is_registered));
-                let hub = self.hub(cluster).and_then(|hub| own.role(hub));
-                self.witnesses.is_any_believed = hub.is_some_and(|it| it.is_empty);
                 let sender = (from != self.me).then_some(from);
                 match News::judge(cluster, (sender, theirs), log, &mut self.witnesses) {
                     News::Adopt(it) => effects.push(AgentEffect::Adopt(it.into())),

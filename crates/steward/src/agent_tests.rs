@@ -129,7 +129,7 @@ fn a_hub_that_a_lost_change_placed_does_not_spread_that_before_the_log_goes_on()
 }
 
 #[test]
-fn hubs_that_have_moved_are_believed_together_or_by_a_node_whose_hub_is_empty() {
+fn hubs_that_have_moved_are_believed_together() {
     let (name, api, peer) = ("later".into(), "api".into(), "peer".into());
     let later = NodeConfig { name, api, peer, region: "east".into(), ..Default::default() };
     let mut moved = changed(&founded(), &[Change::Admit(later.into())]);
@@ -142,8 +142,4 @@ fn hubs_that_have_moved_are_believed_together_or_by_a_node_whose_hub_is_empty() 
         put_back.hear(from, NodeMessage::of(&moved));
         assert_eq!(put_back.cluster.version() == moved.version(), is_believed);
     }
-    let mut emptied = TestNode::new(2, &founded());
-    emptied.roles.push(RoleReport { is_empty: true, ..running(HUB.in_lane(Lane(2)), false) });
-    emptied.hear(SPARE, NodeMessage::of(&moved));
-    assert_eq!(emptied.cluster.version(), moved.version());
 }

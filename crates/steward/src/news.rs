@@ -48,11 +48,7 @@ impl News {
 
 /// The last version that each hub's node has sent.
 #[derive(Debug, Default)]
-pub(crate) struct Witnesses {
-    sent: BTreeMap<usize, Version>,
-    /// The node's hub has no log, so its own configuration says nothing against any other.
-    pub(crate) is_any_believed: bool,
-}
+pub(crate) struct Witnesses(BTreeMap<usize, Version>);
 
 impl Witnesses {
     /// Whether the sender's word will do. If only `theirs` gives it a hub, a lost change may have done so,
@@ -62,11 +58,10 @@ impl Witnesses {
         let hub_in =
             |it: &Cluster| it.peers().filter(is_hub).find(|hub| it.host(*hub) == Some(sender));
         let Some(hub) = hub_in(theirs) else { return false };
-        self.sent.insert(sender, theirs.version());
+        self.0.insert(sender, theirs.version());
         let hosts = theirs.holders(hub.region(), RoleName::Hub).filter_map(|it| theirs.host(it));
-        let agreeing = hosts.filter(|host| self.sent.get(host) == Some(&theirs.version()));
-        self.is_any_believed
-            || hub_in(own).is_some()
+        let agreeing = hosts.filter(|host| self.0.get(host) == Some(&theirs.version()));
+        hub_in(own).is_some()
             || own.eventual_roles(sender).any(|role| is_hub(&role))
             || 2 * agreeing.count() > theirs.lanes().len()
     }

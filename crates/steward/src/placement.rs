@@ -22,6 +22,8 @@ const MOST_COPIES_PER_NODE: u32 = 64;
 pub struct Placement {
     pub cluster: Cluster,
     pub changes: Vec<Change>,
+    /// How many names each node's certificate has, if it says. `None` while that may be out of date.
+    pub certified_names: BTreeMap<usize, Option<usize>>,
     /// The nodes that are given no role.
     absent: BTreeSet<usize>,
     spare_bytes: BTreeMap<usize, u64>,
@@ -45,7 +47,14 @@ impl Placement {
             }
         }
         let absent = absent.into_iter().collect();
-        Self { cluster: cluster.clone(), changes: Vec::new(), absent, spare_bytes, sizes }
+        Self {
+            cluster: cluster.clone(),
+            changes: Vec::new(),
+            certified_names: BTreeMap::new(),
+            absent,
+            spare_bytes,
+            sizes,
+        }
     }
 
     pub fn apply(&mut self, change: Change) -> Result<(), ChangeError> {
@@ -55,13 +64,17 @@ impl Placement {
     }
 
     /// Queues a move for each of a node's roles that can have one, and fails if any cannot. Its
-    /// gateway stays if every other node has one. So does a leaving node's copy in PostgreSQL, to be
+    /// gateway stays if no other node is fit for it. So does a leaving node's copy in PostgreSQL, to be
     /// dropped, unless another node has its schema.
     pub fn evacuate(&mut self, node: usize) -> Result<(), ChangeError> {
         let mut outcome = Ok(());
         for role in self.staying_on(node) {
             let mut targets = Vec::from_iter(self.cluster.nodes_in(role.region()));
             targets.retain(|to| *to != node && (has_data(role) || !self.is_hubs_own(*to)));
+            // A region's last gateway must go somewhere.
+            if !has_data(role) && self.has_another_gateway(role) {
+                targets.retain(|to| !self.lacks_balancer_names(*to));
+            }
             if self.cluster.postgres(role).is_some() {
                 // In another schema, one shard would be of no use to SQL.
                 targets.retain(|to| {
@@ -77,6 +90,7 @@ impl Placement {
                 let (is_taken, load) = (self.is_hubs_own(*to), self.load(*to, weight(role)));
                 (self.gives_up_a_zone(role, *to), is_taken, self.shares_zone(role, *to), load)
             });
+            targets.sort_by_cached_key(|to| !has_data(role) && self.lacks_balancer_names(*to));
             let queued = self.queue(role, &targets);
             outcome = outcome.and(if has_data(role) { queued } else { Ok(()) });
         }
@@ -279,6 +293,23 @@ impl Placement {
         let usual = || self.cluster.nodes().iter().filter_map(|other| other.cores).min();
         let cores = self.cluster.nodes()[node].cores.or_else(usual).unwrap_or(1).max(1);
         1_000 * weight / u32::from(cores)
+    }
+
+    /// Whether one is to stay in its region, on a node that answers.
+    fn has_another_gateway(&self, gateway: Peer) -> bool {
+        let others =
+            self.cluster.holders(gateway.region(), RoleName::Gateway).filter(|it| *it != gateway);
+        let mut hosts = others.filter_map(|it| self.cluster.eventual_host(it));
+        hosts.any(|it| {
+            !self.absent.contains(&it) && self.cluster.membership(it) == Membership::Member
+        })
+    }
+
+    /// A certificate has all of those or none, and only a gateway's or a spare's is given them.
+    fn lacks_balancer_names(&self, node: usize) -> bool {
+        self.certified_names
+            .get(&node)
+            .is_some_and(|own| own.is_none() || self.certified_names.values().any(|it| it > own))
     }
 
     /// Whether a hub has the node to itself, as it does so that nothing delays a verdict.

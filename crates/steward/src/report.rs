@@ -21,6 +21,8 @@ pub struct NodeReport {
     /// The folders of roles that it does not run.
     pub leftovers: BTreeSet<RoleName>,
     pub disk: Option<DiskUse>,
+    /// How many names its certificate has, if that is known.
+    pub certified_names: Option<usize>,
     /// From a hub's node: the nodes that do not answer it, and for how long they have not.
     pub silences: BTreeMap<usize, Duration>,
 }

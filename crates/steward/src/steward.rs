@@ -69,6 +69,13 @@ impl Steward {
         let disks =
             at.census.last_reports().filter_map(|(node, it)| Some((node, it.disk.as_ref()?)));
         let mut plan = Placement::new(at.cluster, at.census.silences().into_keys(), disks);
+        // Certificates may have been renewed just before this change.
+        let are_current = at.census.all_report(|_, it| it.version == at.cluster.version());
+        let names = at
+            .census
+            .last_reports()
+            .filter_map(|(node, it)| Some((node, are_current.then_some(it.certified_names?))));
+        plan.certified_names = names.collect();
         let recalling_since = self.recalling_since.take().unwrap_or(at.now);
         self.stalls.retain(|_, since| at.now - *since < at.repair_after);
         for stage in &mut self.stages {

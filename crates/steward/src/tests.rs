@@ -102,6 +102,27 @@ fn only_a_repair_leaves_a_shard_in_fewer_zones() {
     assert_eq!(Placement::new(&cluster, [b1], []).bequeath(b1, a2), Ok(()));
 }
 
+#[test]
+fn a_gateway_goes_to_a_node_without_the_balancers_names_only_if_it_is_the_last() {
+    let target = |names: [usize; 2], absent: &[usize]| {
+        let mut plan = Placement::new(&with_spares(2), absent.iter().copied(), []);
+        let [name, api, peer, region] = ["leaver", "api", "peer", "east"].map(String::from);
+        let roles = vec![RoleName::Gateway];
+        let leaver = NodeConfig { name, api, peer, region, roles, ..NodeConfig::default() };
+        plan.apply(Change::Admit(leaver.into())).unwrap();
+        plan.certified_names = [(0, 3), (SPARE, names[0]), (SPARE + 1, names[1])]
+            .map(|(node, count)| (node, Some(count)))
+            .into();
+        plan.evacuate(SPARE + 2).unwrap();
+        plan.cluster.moves().first().map(|it| it.to)
+    };
+    assert_eq!(
+        [[3, 2], [2, 3], [2, 2]].map(|it| target(it, &[])),
+        [Some(SPARE), Some(SPARE + 1), None]
+    );
+    assert!(target([2, 2], &[0, 1, 2]).is_some());
+}
+
 fn situation<'a>(now: Instant, cluster: &'a Cluster, census: &'a Census) -> Situation<'a> {
     Situation { now, cluster, census, repair_after: REPAIR_AFTER, linger: crate::LINGER }
 }

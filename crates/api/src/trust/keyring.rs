@@ -58,6 +58,8 @@ pub struct KeyringStatus {
     pub fingerprint: String,
     /// Its certificate, or the root that signed it, has under 30 days left.
     pub expires_soon: bool,
+    /// How many names its certificate has. Those past its own two are balancers'. 0.2.0 does not say.
+    pub certified_names: Option<usize>,
 }
 
 struct LoadedKeys {
@@ -160,8 +162,12 @@ impl Keyring {
     }
 
     pub fn status(&self) -> KeyringStatus {
-        let fingerprint = self.keys.load().fingerprint.clone();
-        KeyringStatus { fingerprint, expires_soon: self.expires_soon.load(Ordering::Relaxed) }
+        let keys = self.keys.load();
+        KeyringStatus {
+            fingerprint: keys.fingerprint.clone(),
+            expires_soon: self.expires_soon.load(Ordering::Relaxed),
+            certified_names: count_names(&keys.certificate),
+        }
     }
 
     pub fn check(&self, token: Token) -> Result<CheckedToken, Error> {
@@ -325,6 +331,31 @@ fn is_root_expired(root: &CertificateDer<'static>, time: SystemTime) -> bool {
         refusal.and_then(|it| it.downcast().ok()),
         Some(rustls::Error::InvalidCertificate(CertificateError::ExpiredContext { .. }))
     )
+}
+
+/// Counts the subject's alternative names, which rustls can check but not list.
+fn count_names(certificate: &[u8]) -> Option<usize> {
+    const EXTENSION_ID: [u8; 5] = [0x06, 3, 0x55, 0x1d, 0x11];
+    const CRITICAL: [u8; 3] = [0x01, 1, 0xff];
+    let at = certificate.windows(EXTENSION_ID.len()).position(|it| it == EXTENSION_ID)?;
+    let extension = &certificate[at + EXTENSION_ID.len()..];
+    let value = der_elements(extension.strip_prefix(&CRITICAL).unwrap_or(extension)).next()?;
+    Some(der_elements(der_elements(value).next()?).count())
+}
+
+/// The contents of each, as far as they are whole.
+fn der_elements(mut bytes: &[u8]) -> impl Iterator<Item = &[u8]> {
+    std::iter::from_fn(move || {
+        let &[_tag, length] = bytes.split_off(..2)? else { return None };
+        let length = match length.checked_sub(0x80) {
+            Some(size) => bytes
+                .split_off(..size.into())?
+                .iter()
+                .fold(0, |sum, it| sum << 8 | usize::from(*it)),
+            None => length.into(),
+        };
+        bytes.split_off(..length)
+    })
 }
 
 fn files(secrets: &Secrets, node: &str) -> Result<[String; 3]> {

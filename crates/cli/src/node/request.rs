@@ -54,6 +54,10 @@ impl NodeRequest {
             self.stated_disks.iter().filter_map(|(it, disk)| Some((number(it).ok()?, disk)));
         let mut plan = Placement::new(&cluster, absent, stated.chain(status.disks()));
         plan.changes = admissions;
+        let names = status.nodes.iter().enumerate().filter_map(|(node, it)| {
+            Some((node, Some(it.as_ref().ok()?.secrets.as_ref()?.certified_names?)))
+        });
+        plan.certified_names = names.collect();
         if self.fills {
             plan.fill(&new);
         }

@@ -175,6 +175,30 @@ async fn a_node_waits_for_the_one_that_it_joins_through() {
     wait_for(&cluster, TIMEOUT, |status| status.nodes[1].is_ok()).await.unwrap();
 }
 
+#[tokio::test]
+async fn a_joined_node_whose_configuration_is_damaged_needs_no_seed() {
+    let root = tempfile::tempdir().unwrap();
+    let (root, file) = (root.path(), ClusterFile::compact(ClusterId(1), &["east"], 3, 1));
+    let (cluster, mut nodes) = start_from(root, file, |name| name);
+    succeed(root, "init --found");
+    let (killed, _ports) = nodes.pop().unwrap();
+    drop(killed);
+    let join = async |seed: &str| {
+        let mut start = meridian(root, &format!("start --join {seed} --node east-3 --dir joined"));
+        let node = RunningCommand(start.stderr(Stdio::null()).spawn().unwrap());
+        wait_for(&cluster, TIMEOUT, ClusterStatus::is_healthy).await.unwrap();
+        node
+    };
+    let (joined, saved) = (join(&cluster.nodes()[0].api).await, root.join("joined/configuration"));
+    crate::support::complete(root, "retention set 30d").await;
+    let mut bytes = eventually("it is saved", async || fs::read(&saved).ok()).await;
+    drop(joined);
+    bytes[200] ^= 1;
+    fs::write(saved, bytes).unwrap();
+    let gone = Port::reserve("").unwrap();
+    join(&gone.address.to_string()).await;
+}
+
 // Known issue: tidied-file-stops-an-emptied-node.
 #[tokio::test]
 #[should_panic(expected = "a list of nodes in another order")]

@@ -18,10 +18,29 @@ use super::{NodeFolder, folder_name};
 
 /// Absent until the cluster first changes.
 const CONFIGURATION_FILE: &str = "configuration";
+/// What a node that was started with `--join` has in place of a cluster file.
+const JOINED_FILE: &str = "joined";
 
 /// `None` if it is damaged, too: the node then learns it again from the others.
 pub fn saved_configuration(dir: &Path) -> Result<Option<Cluster>> {
-    match stamps::read::<Bytes>(dir, CONFIGURATION_FILE)? {
+    read_configuration(dir, CONFIGURATION_FILE)
+}
+
+/// `None` unless the saved one is damaged. The node that it joined through may be gone, or its token expired.
+pub fn joined_configuration(dir: &Path) -> Option<Cluster> {
+    read_configuration(dir, JOINED_FILE).ok()?.filter(|_| is_damaged(dir).unwrap_or(false))
+}
+
+/// Call it once the folder is the node's. It changes nothing if one is kept already.
+pub fn keep_joined_configuration(dir: &Path, cluster: &Cluster) -> io::Result<()> {
+    match read_configuration(dir, JOINED_FILE) {
+        Ok(Some(_)) => Ok(()),
+        _ => write_durably(&dir.join(JOINED_FILE), &codec::seal(Format::Folder, &cluster.encode())),
+    }
+}
+
+fn read_configuration(dir: &Path, file: &str) -> Result<Option<Cluster>> {
+    match stamps::read::<Bytes>(dir, file)? {
         Stamp::Intact(saved) | Stamp::Older(saved) => Ok(Some(Cluster::decode(&saved)?)),
         Stamp::Missing | Stamp::Damaged => Ok(None),
     }
