@@ -3,13 +3,11 @@
 # mypy: allow-untyped-defs
 
 import os
-import re
 
 import pytest
 from meridian import update
 
 from harness import Cluster, Process, eventually, settled
-from known_issues import open_bug
 from servers import Proxy
 from test_s3 import history, manifests
 
@@ -50,7 +48,6 @@ def write_and_save(node):
     node.run("backup", "--to", node.dir.parent / "makes-a-save")
 
 
-@open_bug("cold-file-stops-the-archive", "the archive does not open")
 def test_an_archive_opens_though_a_file_of_its_index_is_cold(s3, own, node, lifecycle):
     node.kill()
     lifecycle.cold = min(key for key in s3.list(own) if key.endswith(".postings"))
@@ -63,7 +60,6 @@ def test_an_archive_opens_though_a_file_of_its_index_is_cold(s3, own, node, life
     assert history(node.client(), "b") == [(position, {"n": 1})]
 
 
-@open_bug("cold-object-stops-retention", "nothing is deleted, and nothing says so")
 def test_a_cold_object_does_not_stop_the_retention_in_silence(s3, own, node, lifecycle):
     def has_trimmed():
         return any(it["forgotten"]["through"] for it in manifests(s3, own).values())
@@ -75,5 +71,9 @@ def test_a_cold_object_does_not_stop_the_retention_in_silence(s3, own, node, lif
     lifecycle.cold = min(key for key in s3.list(own) if key.endswith(".parquet"))
     node.run("retention", "set", "5s")
     eventually("it trims or keeps trying", has_tried)
-    is_named = re.search("retention|trim|delet|cold", str(node.run("status")["problems"]))
-    assert has_trimmed() or is_named, "nothing is deleted, and nothing says so"
+    problems = str(node.run("status")["problems"])
+    assert "delete old history" in problems, "nothing is deleted, and nothing says so"
+    assert lifecycle.cold in problems
+    lifecycle.cold = None
+    eventually("it trims", lambda: write_and_save(node) or has_trimmed())
+    assert "delete old history" not in str(node.run("status")["problems"])

@@ -48,6 +48,7 @@ pub(crate) enum Cause {
     Held,
     Recovering,
     Lagging,
+    UnreadableFile,
     IdsFull,
     Certificate,
 }
@@ -396,6 +397,12 @@ impl Cause {
                 "Behind the log on {who}",
                 "Reads are routed around it. If the gap grows, look at the node's CPU and disk.",
                 "a-store-is-behind",
+            ),
+            Self::UnreadableFile => remedy(
+                "An archive on {who} cannot read one of its files",
+                "Bring the file back from cold storage, or let the node read it. The copy then \
+                 goes on by itself.",
+                "an-archive-cannot-read-a-file",
             ),
             Self::IdsFull => remedy(
                 "Request ids without stamps have nearly used up a quota, past which new names are refused",

@@ -147,6 +147,7 @@ fn status(cluster: &Cluster, index: usize, count: u64) -> NodeStatus {
             let (applied, activity) = (mark, StoreActivity::Following);
             Status::Store(StoreStatus {
                 unread_for: None,
+                compaction_blocked: None,
                 applied,
                 saved: mark,
                 activity,

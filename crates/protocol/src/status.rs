@@ -193,6 +193,10 @@ pub struct StoreStatus {
     pub refilled: bool,
     /// How long ago a search or a watch may last have had a page from it, and so may want the next.
     pub unread_for: Option<Duration>,
+    /// Why it cannot read a file that it needs to compact, and so to delete old history. It is not
+    /// a [`Trouble`], since the copy still applies, saves and answers, and so is ready.
+    #[serde(default)]
+    pub compaction_blocked: Option<String>,
 }
 
 /// Whether what a stripe replica or a store holds is known to be from its region's global log.

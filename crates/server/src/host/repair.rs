@@ -185,6 +185,7 @@ mod tests {
             let mark = Watermark { position: Position(position), ..Watermark::default() };
             let store = Reporting(StoreStatus {
                 unread_for: None,
+                compaction_blocked: None,
                 applied: mark,
                 saved: mark,
                 activity: StoreActivity::Following,

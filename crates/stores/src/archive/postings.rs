@@ -5,7 +5,7 @@
 //! objects. A hash collision costs a read, and changes no answer.
 
 use std::ops::Range;
-use std::sync::Arc;
+use std::sync::{Arc, OnceLock};
 
 use meridian_model::codec;
 use serde::{Deserialize, Serialize};
@@ -16,7 +16,7 @@ use super::blob_store::{BlobStore, Upload};
 use super::file::{FileRef, PartChecksum};
 use super::names::AttributeMask;
 use super::read_ahead::ReadAhead;
-use crate::Result;
+use crate::{Result, StoreError};
 
 pub(super) const FOLDER: &str = "index";
 
@@ -86,13 +86,31 @@ pub(super) struct FencePointer {
 
 pub(super) struct PostingRun {
     pub(super) header: RunHeader,
-    fences: Vec<FencePointer>,
+    /// Unset while the blob store has refused to give them, as it does a file in cold storage.
+    fences: OnceLock<Vec<FencePointer>>,
 }
 
 impl PostingRun {
     pub(super) fn open(blobs: &dyn BlobStore, header: RunHeader) -> Result<Self> {
-        let range = header.fences_at..header.file.bytes;
-        Ok(Self { fences: header.file.unseal(blobs, range, header.fences_hash)?, header })
+        let run = Self { header, fences: OnceLock::new() };
+        match run.blocks(blobs) {
+            Ok(_) | Err(StoreError::Unreadable(_)) => Ok(run),
+            Err(error) => Err(error),
+        }
+    }
+
+    fn known_blocks(&self) -> Option<RunBlocks<'_>> {
+        Some(RunBlocks { header: &self.header, fences: self.fences.get()? })
+    }
+
+    /// Reads the fence pointers, unless it has them.
+    fn blocks(&self, blobs: &dyn BlobStore) -> Result<RunBlocks<'_>> {
+        if let Some(known) = self.known_blocks() {
+            return Ok(known);
+        }
+        let header @ RunHeader { file, fences_at, fences_hash, .. } = &self.header;
+        let fences = file.unseal(blobs, *fences_at..file.bytes, *fences_hash)?;
+        Ok(RunBlocks { header, fences: self.fences.get_or_init(|| fences) })
     }
 
     /// Writes the run for one object.
@@ -121,11 +139,17 @@ impl PostingRun {
         key: PostingHash,
         groups: Range<GroupNumber>,
     ) -> impl DoubleEndedIterator<Item = Result<GroupPosting>> + 'a {
-        let (wanted, blocks) = self.blocks_of(key, groups);
-        let read = move |block| {
-            self.decode(block, &blobs.read(&self.header.file.path, self.range_of(block))?)
+        let wanted = self.wanted(key, groups);
+        let (run, failure) = match (!wanted.is_empty()).then(|| self.blocks(blobs)).transpose() {
+            Ok(run) => (run, None),
+            Err(error) => (None, Some(Err(error))),
         };
-        blocks.flat_map(move |block| match read(block) {
+        let blocks = run.map(|run| {
+            run.holding(&wanted).map(move |block| {
+                run.decode(block, &blobs.read(&run.header.file.path, run.range_of(block))?)
+            })
+        });
+        blocks.into_iter().flatten().chain(failure).flat_map(move |block| match block {
             Ok(all) => all.into_iter().filter(|it| wanted.contains(&it.order())).map(Ok).collect(),
             Err(error) => vec![Err(error)],
         })
@@ -137,21 +161,35 @@ impl PostingRun {
         key: PostingHash,
         groups: Range<GroupNumber>,
     ) -> impl Iterator<Item = (&str, Range<u64>)> {
-        let blocks = self.blocks_of(key, groups).1.take(2);
-        blocks.map(|block| (&*self.header.file.path, self.range_of(block)))
+        let wanted = self.wanted(key, groups);
+        self.known_blocks().into_iter().flat_map(move |run| {
+            let blocks = run.holding(&wanted).take(2);
+            blocks.map(move |block| (&*run.header.file.path, run.range_of(block)))
+        })
     }
 
-    fn blocks_of(
+    fn wanted(
         &self,
         key: PostingHash,
         groups: Range<GroupNumber>,
-    ) -> (Range<(PostingHash, GroupNumber)>, Range<usize>) {
+    ) -> Range<(PostingHash, GroupNumber)> {
         let own = &self.header.groups;
-        let wanted = (key, groups.start.max(own.start))..(key, groups.end.min(own.end));
+        (key, groups.start.max(own.start))..(key, groups.end.min(own.end))
+    }
+}
+
+/// A run whose fence pointers have been read.
+#[derive(Clone, Copy)]
+struct RunBlocks<'a> {
+    header: &'a RunHeader,
+    fences: &'a [FencePointer],
+}
+
+impl RunBlocks<'_> {
+    fn holding(&self, wanted: &Range<(PostingHash, GroupNumber)>) -> Range<usize> {
         let start = self.fences.partition_point(|fence| fence.first <= wanted.start);
         let end = self.fences.partition_point(|fence| fence.first < wanted.end);
-        let blocks = if wanted.is_empty() { 0..0 } else { start.saturating_sub(1)..end };
-        (wanted, blocks)
+        if wanted.is_empty() { 0..0 } else { start.saturating_sub(1)..end }
     }
 
     fn range_of(&self, block: usize) -> Range<u64> {
@@ -198,12 +236,13 @@ impl RunMerge {
         let first = runs.iter().map(|run| run.header.groups.start).min().expect("it has inputs");
         let groups = first..runs[runs.len() - 1].header.groups.end;
         let sources = Vec::from_iter(runs.iter().map(|run| &run.header.file));
-        let writer = RunWriter::new(blobs, groups, tier, &sources, block_len)?;
         let input = |run: &Arc<PostingRun>| {
             let (from, reader, block) = Default::default();
-            MergeInput { unread: 0..run.fences.len(), run: Arc::clone(run), from, reader, block }
+            let unread = 0..run.blocks(blobs)?.fences.len();
+            Ok(MergeInput { unread, run: Arc::clone(run), from, reader, block })
         };
-        Ok(Self { inputs: runs.iter().map(input).collect(), writer })
+        let inputs = runs.iter().map(input).collect::<Result<_>>()?;
+        Ok(Self { inputs, writer: RunWriter::new(blobs, groups, tier, &sources, block_len)? })
     }
 
     pub(super) fn with_last_input_from(mut self, from: GroupNumber) -> Self {
@@ -233,6 +272,7 @@ impl RunMerge {
                 while block.as_slice().is_empty()
                     && let Some(next) = unread.clone().next()
                 {
+                    let run = run.blocks(blobs)?;
                     let part = (&run.header.file, run.range_of(next));
                     let mut postings = run.decode(next, &reader.read(blobs, part, read_bytes)?)?;
                     postings.retain(|posting| posting.group >= *from);
@@ -257,7 +297,8 @@ impl RunMerge {
 }
 
 struct RunWriter {
-    run: PostingRun,
+    header: RunHeader,
+    fences: Vec<FencePointer>,
     upload: Box<dyn Upload>,
     block: Vec<GroupPosting>,
     block_len: usize,
@@ -276,8 +317,7 @@ impl RunWriter {
         let mut header = RunHeader { file, groups, tier, source, fences_at, fences_hash };
         header.file.path = blobs.unused_path(header.path());
         let upload = blobs.upload(&header.file.path)?;
-        let run = PostingRun { header, fences: Vec::new() };
-        Ok(Self { run, upload, block: Vec::new(), block_len })
+        Ok(Self { header, fences: Vec::new(), upload, block: Vec::new(), block_len })
     }
 
     fn push(&mut self, posting: GroupPosting) -> Result<()> {
@@ -293,24 +333,24 @@ impl RunWriter {
             (posting.key.0, before) = (posting.key.0.wrapping_sub(before.0), posting.key);
         }
         let bytes = codec::seal(FORMAT, &self.block);
-        let (offset, hash) = (self.run.header.file.bytes, PartChecksum::of(&bytes));
-        self.run.fences.push(FencePointer { first, offset, hash });
+        let (offset, hash) = (self.header.file.bytes, PartChecksum::of(&bytes));
+        self.fences.push(FencePointer { first, offset, hash });
         self.block.clear();
         self.write(&bytes)
     }
 
     fn write(&mut self, bytes: &[u8]) -> Result<()> {
-        self.run.header.file.extend(bytes);
+        self.header.file.extend(bytes);
         self.upload.write(bytes)
     }
 
     fn finish(mut self) -> Result<PostingRun> {
         self.end_block()?;
-        self.run.header.fences_at = self.run.header.file.bytes;
-        let fences = codec::seal(FORMAT, &self.run.fences);
-        self.run.header.fences_hash = PartChecksum::of(&fences);
+        self.header.fences_at = self.header.file.bytes;
+        let fences = codec::seal(FORMAT, &self.fences);
+        self.header.fences_hash = PartChecksum::of(&fences);
         self.write(&fences)?;
         self.upload.finish()?;
-        Ok(self.run)
+        Ok(PostingRun { header: self.header, fences: self.fences.into() })
     }
 }

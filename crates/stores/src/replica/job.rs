@@ -189,6 +189,8 @@ pub(super) enum JobOutcome {
     Compacted {
         has_more: bool,
     },
+    /// It needs a file that cannot be read just now, for this reason.
+    CompactionBlocked(String),
     /// With the gets that were deferred to [`JobClass::Disk`].
     Answered(JobClass, Vec<WaitingQuery>),
     AnsweredCostly(Arc<QueryMeter>),
@@ -295,8 +297,7 @@ impl StoreJob {
             JobKind::Compact(retention, confirmed) => {
                 store.limit_ageing(confirmed);
                 match store.compact(retention) {
-                    // It is tried again after the next save.
-                    Err(StoreError::Unreadable(_)) => JobOutcome::Compacted { has_more: false },
+                    Err(StoreError::Unreadable(why)) => JobOutcome::CompactionBlocked(why),
                     stepped => JobOutcome::Compacted { has_more: stepped? },
                 }
             }

@@ -63,6 +63,8 @@ use subscribers::Subscribers;
 
 /// How often the saved watermark is sent to the stripe, which trims by it.
 const REPORT_EVERY: Duration = Duration::from_secs(1);
+/// How soon a compaction that could not read a file is tried again, if no save prompts it.
+const RETRY_COMPACTION_AFTER: Duration = Duration::from_secs(30);
 
 /// What one job applies, so that a store that is catching up still moves in small steps.
 const APPLY_BYTES: usize = 256 << 10;
@@ -109,6 +111,8 @@ pub struct StoreReplica {
     saving: bool,
     compacting: bool,
     wants_compaction: bool,
+    /// See [`StoreStatus::compaction_blocked`]. With when to try again.
+    compaction_blocked: Option<(String, Instant)>,
     retention: Option<Duration>,
     /// See [`Input::ConfirmedThrough`].
     retention_holds_through: LogTime,
@@ -247,6 +251,7 @@ impl StoreReplica {
             saving: false,
             compacting: false,
             wants_compaction: false,
+            compaction_blocked: None,
             retention: cluster.retention(),
             retention_holds_through: LogTime::NEVER,
             held: false,
@@ -336,8 +341,12 @@ impl StoreReplica {
                     || (self.kind == StoreKind::Stream && self.retention.is_some());
             }
             JobOutcome::Compacted { has_more } => {
-                self.compacting = false;
+                (self.compacting, self.compaction_blocked) = (false, None);
                 self.wants_compaction |= has_more;
+            }
+            JobOutcome::CompactionBlocked(why) => {
+                self.compacting = false;
+                self.compaction_blocked = Some((why, now + RETRY_COMPACTION_AFTER));
             }
             JobOutcome::Answered(class, left) => self.queries.answered(now, class, left),
             JobOutcome::AnsweredCostly(meter) => self.queries.answered_costly(&meter),
@@ -529,7 +538,8 @@ impl StoreReplica {
         let is_unsaved = |fold| self.saved.fold < fold && fold <= self.applied.fold;
         let is_wanted = is_unsaved(self.wanted) || self.refill.target(now).is_some_and(is_unsaved);
         self.save_if(self.urgency >= SaveUrgency::Due || is_wanted);
-        if self.wants_compaction && !self.compacting && !self.is_stopped() {
+        let should_retry = self.compaction_blocked.as_ref().is_some_and(|(_, at)| now >= *at);
+        if (self.wants_compaction || should_retry) && !self.compacting && !self.is_stopped() {
             (self.compacting, self.wants_compaction) = (true, false);
             self.jobs
                 .push(StoreJob(JobKind::Compact(self.retention, self.retention_holds_through)));
@@ -644,6 +654,7 @@ impl Role for StoreReplica {
             lacks_donor,
             refilled,
             unread_for: self.last_read.map(|read| now - read),
+            compaction_blocked: self.compaction_blocked.as_ref().map(|(why, _)| why.clone()),
         })
     }
 }

@@ -302,6 +302,35 @@ fn an_object_that_the_server_refuses_fails_only_the_work_that_needs_it() {
 }
 
 #[test]
+fn an_index_file_that_is_refused_at_the_opening_fails_only_the_work_that_needs_it() {
+    let server = Arc::<FaultyServer>::default();
+    save(&*open(&server.folder()), 3).unwrap();
+    *lock(&server.refused) = Some("index/00000000-");
+    let archive = open(&server.folder());
+    let write = common::set("shipment/1", "weight", ValueRef::Integer(1));
+    common::apply(&*archive, LogTime::ZERO, [vec![write]]).unwrap();
+    archive.save().unwrap();
+    let refused = history_length(&*archive, "shipment/1");
+    assert!(matches!(refused, Err(AnswerError::Store(StoreError::Unreadable(_)))), "{refused:?}");
+    assert!(matches!(archive.compact(None), Err(StoreError::Unreadable(_))));
+
+    *lock(&server.refused) = None;
+    assert_eq!(history_length(&*archive, "shipment/1"), Ok(4));
+    while archive.compact(None).unwrap() {}
+    assert_eq!(history_length(&*archive, "shipment/1"), Ok(4));
+}
+
+// Known issue: cold-file-stops-the-archive.
+#[test]
+#[should_panic(expected = "Unreadable")]
+fn an_archive_opens_though_a_page_of_its_manifest_is_refused() {
+    let server = Arc::<FaultyServer>::default();
+    save(&*open(&server.folder()), 9).unwrap();
+    *lock(&server.refused) = Some("pages/");
+    open(&server.folder());
+}
+
+#[test]
 #[expect(clippy::disallowed_methods, reason = "a hang must fail the test")]
 fn a_task_may_wait_for_any_number_of_requests_without_yielding() {
     let (ends, ended) = std::sync::mpsc::channel();
