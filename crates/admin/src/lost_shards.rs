@@ -32,7 +32,7 @@ impl ClusterStatus {
         let waiting = self.shards_whose_copies_all_have(Trouble::NoDonor);
         let is_lost = |copies: &&Vec<Peer>| {
             let mut archives = waiting.iter().filter(|((kind, _), _)| *kind == StoreKind::Archive);
-            !matches!(copies[0], Peer::Store { kind, .. } if kind.is_replayable())
+            matches!(copies[0], Peer::Store { kind: StoreKind::Archive, .. })
                 || archives.any(|(_, archive)| self.cluster.may_seed(copies[0], archive[0]))
         };
         let symptom = |copies: &Vec<Peer>| {

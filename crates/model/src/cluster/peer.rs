@@ -92,7 +92,7 @@ impl StoreKind {
         }
     }
 
-    /// Whether a copy can be rebuilt by replaying the archive.
+    /// Whether a replay of the archive gives back all that a copy had. A stream may have had more.
     pub const fn is_replayable(self) -> bool {
         matches!(self, Self::Kv | Self::Index)
     }

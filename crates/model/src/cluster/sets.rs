@@ -176,15 +176,14 @@ impl Cluster {
         self.stripe_of_bucket(Bucket(self.shard_buckets(kind, shard).start))
     }
 
-    /// The archive that a store may be rebuilt from. An archive or a stream has one only until the
-    /// set that it replaces has gone.
+    /// The archive that a store may be rebuilt from. An archive has one only until the set
+    /// that it replaces has gone.
     pub fn replay_source(&self, store: Peer) -> Option<&ShardSet> {
         let own = self.set_of(store)?;
         let older = self.sets().filter(|set| set.kind == own.kind && set.first < own.first);
         let (replaced, archive) = (older.max_by_key(|set| set.first), StoreKind::Archive);
         match own.kind {
-            StoreKind::Kv | StoreKind::Index => Some(self.serving(archive)),
-            StoreKind::Stream => replaced.and(Some(self.serving(archive))),
+            StoreKind::Kv | StoreKind::Index | StoreKind::Stream => Some(self.serving(archive)),
             StoreKind::Archive => replaced,
         }
     }

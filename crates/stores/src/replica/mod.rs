@@ -641,7 +641,10 @@ impl Role for StoreReplica {
         let lacks_sibling = |it: &Recipient| it.lacks_donor(self.siblings.len());
         let lacks_donor = match &self.replayer {
             Some(replayer) => replayer.lacks_donor(),
-            None => self.archives.is_empty() && self.recipient.as_ref().is_some_and(lacks_sibling),
+            None => {
+                (self.archives.is_empty() || self.awaits_silent_siblings())
+                    && self.recipient.as_ref().is_some_and(lacks_sibling)
+            }
         };
         let refilled = self.refill.is_done();
         Status::Store(StoreStatus {

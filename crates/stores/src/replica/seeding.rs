@@ -84,13 +84,21 @@ impl StoreReplica {
             && self.applied == Watermark::default()
     }
 
+    /// A silent copy of a stream may have events that no replay gives, kept for a late subscriber.
+    pub(super) fn awaits_silent_siblings(&self) -> bool {
+        self.kind == StoreKind::Stream
+            && !self.is_being_built
+            && self.applied.destination().is_none()
+    }
+
     /// Replays the archive for as long as the store needs seeding and no sibling will do it. A
     /// checkpoint is preferred, since its size does not grow with the history.
     pub(super) fn replay(&mut self, now: Instant, effects: &mut Vec<Effect>) {
         let siblings = self.siblings.len();
         let waiting = self.recipient.as_ref().filter(|it| {
             siblings == 0
-                || it.lacks_donor(siblings)
+                || (it.lacks_donor(siblings)
+                    && (!self.awaits_silent_siblings() || it.is_declined_by_all(&self.siblings)))
                 || (self.distrusts_siblings() && !it.has_donor())
         });
         let can_go_on = !self.archives.is_empty()

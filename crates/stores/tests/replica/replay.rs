@@ -4,6 +4,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use meridian_model::cluster::{Change, SetPlan};
+use meridian_model::query::{Query, QueryAnswer};
 use meridian_model::{Peer, Position, Shard, StoreKind};
 use meridian_protocol::status::{Status, StoreActivity};
 use meridian_protocol::{Input, Message, Trouble};
@@ -23,6 +24,7 @@ fn orphaned(seed: u64, me: Peer, archives: &[Peer]) -> (ReplicaWorld, Peer) {
     let Peer::Store { kind, .. } = me else { panic!("{me} is not a store") };
     let sibling = of_kind(kind, FAR[1]);
     let mut world = ReplicaWorld::new(seed, &[archives, &[sibling]].concat());
+    world.is_dated = kind == StoreKind::Stream;
     world.fold(Some("300"), Vec::new());
     for _ in 0..20 {
         world.write(40);
@@ -212,13 +214,38 @@ fn a_new_shard_of_the_archive_forgets_what_the_old_one_has_though_the_log_still_
     assert!(is_forgotten(&*world.copies[&new].store));
 }
 
-// Known issue: lost-stream-is-not-rebuilt.
 #[test]
-#[should_panic(expected = "the stream has no donor")]
 fn a_stream_with_no_copy_left_is_rebuilt_from_the_archive() {
     let me = of_kind(StoreKind::Stream, ME);
-    let (mut world, _) = orphaned(0, me, &[archive(ME)]);
-    world.until(|world| world.status(me).lacks_donor || world.status(me).seedings > 0);
-    assert!(!world.status(me).lacks_donor, "the stream has no donor");
+    let (mut world, lost) = orphaned(0, me, &[archive(ME)]);
+    let spec = StoreSpec::new(&world.cluster, StoreKind::Stream, Shard(0), world.tuning);
+    let disk = world.disks.remove(&lost).unwrap();
+    let original = meridian_stores::open(&spec, Medium::Memory(&disk)).unwrap();
+    let siblings = world.cluster.siblings(me);
+    siblings.iter().for_each(|it| world.start(*it));
     world.catch_up();
+
+    let (at, after) = (original.applied().position, Position(700));
+    let limit = (at.0 - after.0) as u32;
+    let query = Query::Events { filter: Default::default(), after, limit };
+    let events = |store: &dyn Store| match store.answer(at, &query) {
+        Ok(QueryAnswer::Events { entries, .. }) if !entries.is_empty() => entries,
+        other => panic!("{other:?}"),
+    };
+    for copy in siblings.into_iter().chain([me]) {
+        assert_eq!(events(&*world.copies[&copy].store), events(&*original));
+    }
+}
+
+#[test]
+fn a_stream_waits_for_a_silent_sibling_which_may_have_more_than_the_archive() {
+    let me = of_kind(StoreKind::Stream, ME);
+    let (mut world, silent) = orphaned(0, me, &[archive(ME)]);
+    let others = world.cluster.siblings(me).into_iter().filter(|it| *it != silent);
+    others.for_each(|it| world.start(it));
+    world.until(|world| world.status(me).lacks_donor);
+    world.run_for(10_000);
+    world.start(silent);
+    world.catch_up();
+    assert_eq!(chunks_from(&world, archive(ME)), 0);
 }
