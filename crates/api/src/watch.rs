@@ -75,7 +75,7 @@ impl WatchCursor {
         let filter = self.filter.clone();
         match self.phase.clone() {
             WatchPhase::Scanning { at, after, after_attribute } => {
-                Call::Scan { filter, after, after_attribute, limit: SCAN_PAGE, at }
+                Call::Scan { filter, after, after_attribute, limit: SCAN_PAGE, at, for_watch: true }
             }
             WatchPhase::Following { after } => Call::Events { filter, after, limit: EVENTS_PAGE },
         }

@@ -76,6 +76,8 @@ pub enum Call {
         after_attribute: Option<Name>,
         limit: u32,
         at: At,
+        /// The caller will follow the stream from the snapshot's position, so that is kept for it.
+        for_watch: bool,
     },
     /// One step of a watch. It may wait, up to its timeout, for a matching entry after `after`;
     /// without one it says only how far it has looked. `None` starts from the present.

@@ -79,7 +79,14 @@ impl ScanCursor {
         let filter = KeyFilter { prefix, ..KeyFilter::default() };
         let Some(PageToken(token)) = page else {
             return Ok((
-                Call::Scan { filter, after: None, after_attribute: None, limit, at },
+                Call::Scan {
+                    filter,
+                    after: None,
+                    after_attribute: None,
+                    limit,
+                    at,
+                    for_watch: false,
+                },
                 question,
             ));
         };
@@ -99,7 +106,10 @@ impl ScanCursor {
             question = first;
             bookmark.get_or_insert_with(|| Bookmark::at(log.cluster, Position::ZERO)).join(&log);
         }
-        Ok((Call::Scan { filter, after: Some(after), after_attribute, limit, at }, question))
+        Ok((
+            Call::Scan { filter, after: Some(after), after_attribute, limit, at, for_watch: false },
+            question,
+        ))
     }
 }
 

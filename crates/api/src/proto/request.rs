@@ -155,8 +155,9 @@ fn write_call(call: &Call, out: &mut ProtoWriter<'_>) {
         Call::History { entity, limit, page, at } => {
             out.put(1, entity).put(2, limit).put(3, page).put(4, at)
         }
-        Call::Scan { filter, after, after_attribute, limit, at } => {
-            out.put(1, filter).put(2, after).put(3, limit).put(4, at).put(5, after_attribute)
+        Call::Scan { filter, after, after_attribute, limit, at, for_watch } => {
+            out.put(1, filter).put(2, after).put(3, limit).put(4, at);
+            out.put(5, after_attribute).put(6, for_watch)
         }
         Call::Events { filter, after, limit } => out.put(1, filter).put(2, after).put(3, limit),
         Call::Verify { resume } => out.put(1, resume),
@@ -196,7 +197,14 @@ fn read_request(number: usize, it: &ProtoReader<'_>) -> Decoded<CallRequest> {
         }
         SCAN => {
             let (filter, after, after_attribute) = (it.get(1)?, it.get(2)?, it.get(5)?);
-            Call::Scan { filter, after, after_attribute, limit: limit(3)?, at: it.get(4)? }
+            Call::Scan {
+                filter,
+                after,
+                after_attribute,
+                limit: limit(3)?,
+                at: it.get(4)?,
+                for_watch: it.get(6)?,
+            }
         }
         EVENTS => Call::Events { filter: it.get(1)?, after: it.get(2)?, limit: limit(3)? },
         VERIFY => Call::Verify { resume: it.get(1)? },

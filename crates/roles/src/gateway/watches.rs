@@ -2,11 +2,12 @@
 //!
 //! A stream keeps what its subscribers have yet to read, but learns of them only from their queries.
 //! One that waits at the head sends none, and one that fails over has sent none to its new region.
+//! Nor has one that is still reading its snapshot.
 //!
 //! The key-value store and the index hear in the same way of a scan or a search that is being paged
 //! through, and keep its position readable.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use meridian_model::api::{Call, Error};
@@ -24,6 +25,9 @@ const ANNOUNCE_EVERY: Duration = Duration::from_secs(1);
 pub(super) struct WatchPositions {
     /// For each shard, since the last announcement.
     oldest: BTreeMap<(StoreKind, Shard), Position>,
+    /// Where the snapshots that have had a page since then will be followed from. Each is announced,
+    /// since a stream may have dropped the oldest, and would then ignore it.
+    snapshots: BTreeSet<((StoreKind, Shard), Position)>,
     announce_at: Instant,
 }
 
@@ -35,8 +39,8 @@ impl WatchPositions {
         }
     }
 
-    /// Call it when a read at `at` has been answered. A first page holds nothing, since most callers
-    /// never ask for a second.
+    /// Call it when a read at `at` has been answered. A first page holds only a watch's stream, since
+    /// most callers never ask for a second.
     pub(super) fn record_page(
         &mut self,
         cluster: &Cluster,
@@ -44,6 +48,12 @@ impl WatchPositions {
         plan: &ReadPlan,
         at: Position,
     ) {
+        if let Call::Scan { filter, for_watch: true, .. } = call
+            && matches!(plan, ReadPlan::Whole | ReadPlan::ArchiveScan { .. })
+        {
+            let shards = reading::shards_passing(cluster.serving(StoreKind::Stream), filter);
+            self.snapshots.extend(shards.map(|shard| ((StoreKind::Stream, shard), at)));
+        }
         let values = Some(cluster.serving(StoreKind::Kv));
         let sets = match (call, plan) {
             (Call::Search { search, page: Some(_), .. }, ReadPlan::Search { first }) => [
@@ -89,7 +99,9 @@ impl Gateway {
         for (shard, through) in self.tail.awaited() {
             self.watches.hold((StoreKind::Stream, shard), through);
         }
-        for (shard, after) in std::mem::take(&mut self.watches.oldest) {
+        let snapshots = std::mem::take(&mut self.watches.snapshots);
+        for (shard, after) in std::mem::take(&mut self.watches.oldest).into_iter().chain(snapshots)
+        {
             self.queries.announce_watch(shard, after);
         }
     }

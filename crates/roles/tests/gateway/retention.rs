@@ -26,7 +26,14 @@ fn pinned_calls() -> [(Call, QueryAnswer); 3] {
             QueryAnswer::Hits { hits: Vec::new(), more: false },
         ),
         (
-            Call::Scan { filter: filter(), after: None, after_attribute: None, limit, at },
+            Call::Scan {
+                filter: filter(),
+                after: None,
+                after_attribute: None,
+                limit,
+                at,
+                for_watch: false,
+            },
             QueryAnswer::Scanned { entities: Vec::new(), more: false, partial: false },
         ),
     ]
@@ -277,19 +284,37 @@ fn a_search_with_values_that_is_being_paged_holds_the_key_value_store_too() {
     assert_eq!(kinds_told(&mut gateway), [StoreKind::Kv, StoreKind::Index].into());
 }
 
-// Known issue: long-snapshot-cannot-be-followed.
-#[test]
-#[should_panic(expected = "the stream keeps nothing for it")]
-fn a_snapshots_page_holds_the_stream_that_is_to_be_followed_from_there() {
-    let ([.., (mut scan, page)], mut gateway) =
-        (pinned_calls(), TestGateway::new(cluster(1, 1, 1)));
-    let Call::Scan { after, .. } = &mut scan else { unreachable!() };
-    *after = Some("shipment/1".into());
+/// Has a scan's later page answered at [`AT`].
+fn page_through(gateway: &mut TestGateway, is_snapshot: bool) {
+    let [.., (mut scan, page)] = pinned_calls();
+    let Call::Scan { after, for_watch, .. } = &mut scan else { unreachable!() };
+    (*after, *for_watch) = (Some("shipment/1".into()), is_snapshot);
     gateway.hear_hub(progress(1, 30), metadata(Some(1)));
     gateway.call(scan);
     let asked = gateway.tick().queries.remove(0);
     gateway.answer(&asked, 30, Ok(page));
-    let told = kinds_told(&mut gateway);
-    assert!(told.contains(&StoreKind::Kv));
-    assert!(told.contains(&StoreKind::Stream), "the stream keeps nothing for it");
+}
+
+#[test]
+fn a_snapshots_page_holds_the_stream_that_is_to_be_followed_from_there() {
+    for is_snapshot in [true, false] {
+        let mut gateway = TestGateway::new(cluster(1, 1, 1));
+        page_through(&mut gateway, is_snapshot);
+        let told = kinds_told(&mut gateway);
+        assert!(told.contains(&StoreKind::Kv));
+        assert_eq!(told.contains(&StoreKind::Stream), is_snapshot);
+        assert_eq!(kinds_told(&mut gateway), [].into(), "it has stopped paging");
+    }
+}
+
+#[test]
+fn a_snapshot_that_the_stream_may_have_dropped_hides_no_subscriber() {
+    let mut gateway = TestGateway::new(cluster(1, 1, 1));
+    page_through(&mut gateway, true);
+    let after = Position(30);
+    gateway.call(Call::Events { filter: Default::default(), after: Some(after), limit: 1 });
+    let announced = (0..20).find_map(|_| {
+        Some(told(&mut gateway, after.0, 100)).filter(|told| told.contains(&(0, AT.0)))
+    });
+    assert_eq!(announced, Some([(0, AT.0), (0, after.0)].into()));
 }

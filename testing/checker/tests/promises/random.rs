@@ -166,7 +166,14 @@ impl RandomRun {
             0 => Call::History { entity: self.key(), limit, page: None, at },
             1 => {
                 let after = self.rng.random::<bool>().then(|| self.key());
-                Call::Scan { filter: self.filter(), after, after_attribute: None, limit, at }
+                Call::Scan {
+                    filter: self.filter(),
+                    after,
+                    after_attribute: None,
+                    limit,
+                    at,
+                    for_watch: false,
+                }
             }
             2 | 3 if self.observer != Observer::Nobody => {
                 let after = self.rng.random_bool(0.9).then_some(past);

@@ -308,7 +308,14 @@ pub(crate) fn spool<'a>(
 }
 
 pub(crate) fn scan(after: Option<Key>, limit: u32, at: At) -> Call {
-    Call::Scan { filter: KeyFilter::default(), after, after_attribute: None, limit, at }
+    Call::Scan {
+        filter: KeyFilter::default(),
+        after,
+        after_attribute: None,
+        limit,
+        at,
+        for_watch: false,
+    }
 }
 
 pub(crate) fn query((name, value): (&str, &str), text: &str) -> Search {

@@ -108,7 +108,14 @@ pub(super) fn watches(rng: &mut EdgeRng) -> Plan {
     let plan = Plan::new(about, limits::PAGE as usize, move |limit, _| {
         let (filter, limit, at) = (filter.clone(), limit as u32, At::Recent);
         match scans {
-            true => Call::Scan { filter, after: None, after_attribute: None, limit, at },
+            true => Call::Scan {
+                filter,
+                after: None,
+                after_attribute: None,
+                limit,
+                at,
+                for_watch: false,
+            },
             false => Call::Events { filter, after: Some(Position::ZERO), limit },
         }
     });

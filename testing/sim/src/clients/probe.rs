@@ -131,7 +131,14 @@ pub(crate) async fn read_final_state(sim: Sim, region: Region) {
     let search = Search { text: "fish".into(), ..Search::default() };
     let mut calls = vec![
         Call::Verify { resume: None },
-        Call::Scan { filter: KeyFilter::default(), after: None, after_attribute: None, limit, at },
+        Call::Scan {
+            filter: KeyFilter::default(),
+            after: None,
+            after_attribute: None,
+            limit,
+            at,
+            for_watch: false,
+        },
     ];
     let search = Call::Search { search, limit, page: None, at };
     if sim.world().cluster().attributes().text.is_empty() {
