@@ -468,6 +468,7 @@ mod tests {
             Uncompared,
             AllHeld,
             SlowDisks,
+            UnreadableFile,
         ]) {
             assert!(anchors.iter().any(|it| it == cause.remedy().anchor), "{cause:?}");
         }

@@ -249,3 +249,25 @@ fn a_stream_waits_for_a_silent_sibling_which_may_have_more_than_the_archive() {
     world.catch_up();
     assert_eq!(chunks_from(&world, archive(ME)), 0);
 }
+
+// Known issue: archive-repair.
+#[test]
+#[should_panic(expected = "its checksum does not match")]
+fn an_archive_is_seeded_from_copies_that_each_have_a_different_damaged_object() {
+    let donors = FAR.map(archive);
+    let mut world = ReplicaWorld::new(0, &donors);
+    for _ in 0..2 {
+        world.write(5);
+        world.catch_up();
+        donors.iter().for_each(|it| world.copies[it].store.save().unwrap());
+    }
+    for (nth, disk) in donors.iter().map(|it| &world.disks[it]).enumerate() {
+        let (path, size) = disk.list("objects").unwrap().into_iter().nth(nth).unwrap();
+        let mut bytes = BlobStore::read(disk, &path, 0..size).unwrap().to_vec();
+        bytes[0] ^= 1;
+        disk.put(&path, bytes.into()).unwrap();
+    }
+    world.trim();
+    world.start(archive(ME));
+    world.catch_up();
+}
