@@ -8,6 +8,7 @@ A damaged archive is [replaced whole](last-copy-is-deleted.md), from a sound cop
 
 ## Not fixed yet
 Copies cut their objects at different positions, so a repair would have to fetch ranges of positions from damaged donors. It has not been tried.
+A donor that finds damage also stops, and its node sets it aside, so it would first have to go on serving its sound objects.
 
 ## Test
-None.
+`an_archive_is_seeded_from_copies_that_each_have_a_different_damaged_object`, in `crates/stores/tests/replica/replay.rs`, is expected to fail: the first donor stops at its bad object.

@@ -6,9 +6,15 @@ An independent test of aged clusters wrote more than the stream's budget during 
 ## Cause
 A snapshot is a series of scans, and those hold only the key-value store.
 
-## Not fixed yet
-Every scan could hold the stream too. But each export would then grow it to as much as 64 budgets. And a gateway announces only its oldest reader, so a scan of the past would hide its real subscribers.
-A snapshot's scans need a mark, in the gRPC call too, since the Rust client pulls its own. The test's scan would then carry that mark.
+## Fix
+A watch's scans carry `for_watch`, and the gateway announces their position to the stream, as it does a subscriber's. Each such position is announced by itself,
+so one that the stream has dropped hides nobody.
+
+Holding the stream for every scan was rejected: each export would grow it to as much as 64 budgets.
 
 ## Test
-`a_snapshots_page_holds_the_stream_that_is_to_be_followed_from_there`, in `crates/roles/tests/gateway/retention.rs`. It is expected to fail.
+In `crates/roles/tests/gateway/retention.rs`: `a_snapshots_page_holds_the_stream_that_is_to_be_followed_from_there` and `a_snapshot_that_the_stream_may_have_dropped_hides_no_subscriber`.
+
+## Cost
+One field in `ScanRequest`, which an older gateway skips. A 0.2.0 Rust client pulls its own snapshot, and does not set it.
+A slow snapshot takes the stream's disk as a slow subscriber does, and costs one small message a second to each copy.
