@@ -238,3 +238,14 @@ async fn a_node_joins_through_one_that_is_cut_off_and_never_hears_of_it() {
     let added = complete(dir, &format!("node add west={machine} --spare")).await;
     assert_eq!(added["added"], json!(["west-4"]));
 }
+
+#[cfg(target_os = "linux")]
+#[tokio::test]
+async fn a_node_with_no_room_to_save_the_configuration_stops_once_it_is_replaced() {
+    let demo =
+        DemoProcess::under(include_str!("no_room.c"), |root| vec![("FULL", root.join("full"))]);
+    let (address, (machine, _ports)) = (demo.gateway("east-1").0, free_machine());
+    std::fs::write(demo.root.path().join("full"), "").unwrap();
+    complete(demo.root.path(), &format!("node replace east-1 {machine}")).await;
+    eventually("it stops", async || tokio::net::TcpStream::connect(&address).await.err()).await;
+}
