@@ -188,6 +188,7 @@ Triples are east / central / west, in ms. The least that physics allows a commit
 - [progress-on-processes](progress-on-processes.md): sick machines and far regions, against the clock.
 - [ci-time](ci-time.md): the checks run side by side, unless they go by the clock.
 - [tests-that-fail-now-and-then](tests-that-fail-now-and-then.md): two that were wrong, and those that need a quiet machine.
+- [loosened-tests](loosened-tests.md): a second reading of each test that was made easier to pass.
 - [benchmark](benchmark.md): where the obvious way to measure gives a wrong figure.
 - [checking-every-answer](checking-every-answer.md): the checker. *Holding the record in memory is superseded by the next.*
 - [checking-in-shares](checking-in-shares.md): checking in bounded memory, on many machines.

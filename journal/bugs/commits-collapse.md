@@ -160,6 +160,13 @@ Plain writes are served at over 70% through a burst as a whole, but unevenly: tw
 
 In the simulator, a burst of transactions in a flood of plain writes gets about 40% of the capacity in its worst 3 s; it was 19%. At six times capacity it gets about half.
 
+## The queue that a long burst leaves
+`waits_are_normal_soon_after_a_long_burst` misses by 5 ms because it has no margin by design. A caller with nothing queued is never refused at once, so lone callers keep each gateway's queue at its full 0.8 s.
+After the burst that drains by the spare 30% of the capacity, which takes 2.7 s, and the stores have 0.1 s of work queued too. The longest wait falls steadily from 988 ms, and is 255 at the limit of 3 s.
+
+In [a patch](../three-limits.patch), **not applied,** a call waits only 0.5 s once a flood has lasted 2 s. The longest wait afterwards is then 208 ms, and as much is served, in the one seed that was run.
+But with that patch `and_serves_most_of_it_throughout_a_burst` fails. That has not been traced.
+
 ## Test
 - `a_longer_round_trip_is_not_taken_for_overload_though_writers_keep_a_queue` and `writes_that_wait_for_index_credit_too_are_normal_soon_after_a_flood`, in `crates/roles/tests/gateway/`.
 - `crates/roles/tests/gateway/overload.rs`: `a_small_store_or_log_stays_useful_under_a_flood_and_is_normal_soon_after` has the fall itself. Also `transactions_whose_pre_reads_the_stores_cannot_take_are_refused_likewise` and `a_session_that_floods_is_refused_at_once_and_keeps_out_no_other`.

@@ -78,6 +78,15 @@ These were tried on top of the patch. None was kept:
 
 Not tried: a voter gives up on a leader whose appends have waited a second at its gate.
 
+## Seed 122: pledges that follow one another
+
+A neighbour of the fallen leader stands at 7.2 s, behind the same links. Its request reaches five healthy voters at different times, from 7.2 s to about 9.3 s.
+Each then grants no pre-vote for its longest round trip, which the queue has swollen to as much as 2 s. So no quorum is free until 11.0 s, and a region has no verdict for 5.1 s.
+
+In [a patch](../three-limits.patch), [not applied yet](../loosened-tests.md#three-limits-of-time), a voter whose own quorum is sound waits only twice that quorum's round trip, and a failure timeout.
+Seed 122 then takes 1.3 s. In seeds 0 to 209, with the links narrowed for 7 s in place of 12, the median was 0.9 s and the three worst 2.6, 2.2 and 2.1.
+That is too few to show a change in a miss of one in 800. The worst of them, 183, has the first cause above, which the patch leaves. Having a stalled leader name no neighbour as well changed none of the worst of 60 seeds.
+
 ## Tests
 
 `a_leader_does_not_stop_for_a_successor_behind_a_congested_link`, in `crates/replication/tests/replicas/placement.rs`, failed first.

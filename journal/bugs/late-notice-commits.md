@@ -34,6 +34,8 @@ Three simulator stories that passed on a1d8b806 missed a limit of time with this
 and one change to admission lies between too. Each keeps its seed and its limit in a test that is expected to fail, beside one that holds the rest of the story.
 In that one the missed limit is looser: 7.2 s for seed 122, 0.4 s more for the rejoin's verdicts and `global` acks, and 262 ms after the burst.
 
+They have [since been traced](../loosened-tests.md#three-limits-of-time), to three causes that have nothing to do with notices.
+
 | story | missed | known issue |
 |---|---|---|
 | a congested leader | promise 19's bound, in one seed of 180 | [congested-leader](congested-leader.md) |

@@ -46,6 +46,9 @@ records that might yet be replaced, so we did not try that.
 A later sweep had one more in 2,000 (seed 750090436). East is paused, and west's only quorum has a disk whose syncs take up to half a second. West's sequencer and stripe elect new leaders, and 3 s later the merger changes its own.
 A verdict misses its bound of 3.7 s. We have not found why the merger did that.
 
+Seed 750500137 of 3fb97ee0 is like the sixth. A stripe's leader stops hearing its followers, one of which has a slow disk. The other goes on hearing that leader, and the first stands after 0.7 s.
+Then the slow disk syncs four things in turn: the vote in 0.75 s, the new leader's first record in 0.64, the write's batch in 0.45 and its block in 0.78. A `regional` ack takes 3.3 s of 3. There is only one election.
+
 ## Test
 
 In `crates/replication/tests/replicas/`, by cause:

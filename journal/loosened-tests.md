@@ -1,0 +1,38 @@
+# Tests that were loosened
+
+A review of 0.2.0 listed the tests that had been made easier to pass. This is a second reading of each, from its commits. Only the first three, and seed 267, were run for it.
+
+## Three limits of time
+
+All three have been traced, and **all three are still loosened.** Each has its old limit in a test that is expected to fail, and a row in [the known issues](../docs/known-issues.md).
+[A patch](three-limits.patch), which is **not applied,** has a fix for each, puts the limits back and deletes the looser twins.
+
+| test | cause | its seed, before and with the fix |
+|---|---|---|
+| `a_congested_region_that_leads…` | [Voters wait for a congested candidate, one after another.](bugs/congested-leader.md#seed-122-pledges-that-follow-one-another) | 5.1 s; 1.3 s |
+| `a_rejoin_ends_under_regional_writes…` | [A cut's excuse outlives its backlog.](bugs/first-verdict-after-a-rejoin.md#cause) | 3.8 s; 1.0 s |
+| `a_burst_keeps_the_stores_busy…` | [The gateways' queues need all of the 3 s to drain.](bugs/commits-collapse.md#the-queue-that-a-long-burst-leaves) | 255 ms; 208 ms |
+
+With the whole patch, the simulator's `seeds`, `overload`, `failover`, `flood` and `rejoin` passed, as did `grey` without its 500 distant seeds, and 87 of 88 stories of progress.
+**`and_serves_most_of_it_throughout_a_burst` failed,** which is why it is not applied. The congested leader's 180 seeds were run only in a shorter form. The patch's three unit tests have not been run, nor have the gateway's and the replicas' tests.
+
+## The others
+
+| test | verdict | why |
+|---|---|---|
+| `processes`, 11 at once for 32 | As strict in what it asserts. | No limit changed. But it no longer meets starved cores by chance, and that those explain all 15 failures was not proved. |
+| The recall in `changes/blackouts.rs` | The old test was wrong. **The successor is looser than it need be.** | A recall is unsafe while a leader outlives the blackout, and the runbook says to run it again. It still must end the move within the same time, but any number of tries will do. |
+| Flow control's renamed tests | As strict in those that were compared, but for the rows below. **Not all were compared.** | Light calls beside heavy ones, the refusal after 1.6 s and the recovery of writes that wait for two resources have their old limits. The read that passed two queues now passes one, and only a write is tested through two. Tests of text permits and fixed paces went with those mechanisms. |
+| `damage::…while_it_was_down` | The old test was wrong. As strict otherwise. | An empty disk proves nothing, so the restarted replicas beside it wait. It vouches only if a log has started empty and `status` asks. |
+| `damaged_folders_are_kept_on_a_full_disk…` | The same. | It also checks that `status` asks, and that the folders are kept until then. |
+| `after_a_blackout_two_regions…`, `after_a_power_cut…` | The old tests were wrong. | They took an empty disk for proof. The successors wait, and go on once vouched for. |
+| `slow_indexes_hold_up_no_write…` | The old test was wrong. | Writers are slowed if every copy of an index is too slow. These leave them 0.15 of the capacity, and the successor needs 0.13, and a search within 1 s. One slow copy keeps the old limits, in `one_slow_index_holds_up_no_text`. |
+| `the_only_copy_of_an_index_slows_no_writer` | Rightly deleted. | The same rule. It was itself expected to fail. |
+| A huge text; a cut's text | **Still open.** | Both old limits run, and are expected to fail: [text-admission](bugs/text-admission.md). |
+| `one_good_link_between_two_distant_regions` | **Still open.** | Seed 267 runs by itself at the old limit, and is expected to fail: [far-elections](bugs/far-elections.md). It misses by 0.2 s. |
+| Seeds 750090436, 750090266 and 750900599 | Their passing shows nothing. | Two stories that are expected to fail stand for them. None shows the first one's needless change of the merger's leader. |
+| The audit's upgrade | **Not as strict in CI.** | Promise 19 needs a copy of each shard, so the timed form is right to leave one up. But CI runs only the untimed form. |
+| The audit's `gaps_are_invalid` | The old check was wrong. **The successor is not as strict.** | A gap may be short, but it always ends at a multiple of 4,096. So `invalid` is also wrong if no such multiple lies between the guess and the next known position. Nothing checks that. |
+| The outside audit's bound, through jumps of the date | **Not as strict.** | It would not see a stall that spans several jumps: [date-step-restarts](bugs/date-step-restarts.md). |
+| The simulator's probe | The old test was wrong. As strict. | A forgotten id gets `too_old`. Only plans that forget take a new one, within the same deadline. |
+| The simulator's operator | The old rule was wrong. As strict. | An overtaken successor has missed a registered boot, so it has no vote. It is not excused if it looks empty. |
