@@ -14,7 +14,8 @@ All three have been traced, and **all three are still loosened.** Each has its o
 | `a_burst_keeps_the_stores_busy…` | [The gateways' queues need all of the 3 s to drain.](bugs/commits-collapse.md#the-queue-that-a-long-burst-leaves) | 255 ms; 208 ms |
 
 With the whole patch, the simulator's `seeds`, `overload`, `failover`, `flood` and `rejoin` passed, as did `grey` without its 500 distant seeds, and 87 of 88 stories of progress.
-**`and_serves_most_of_it_throughout_a_burst` failed,** which is why it is not applied. The congested leader's 180 seeds were run only in a shorter form. The patch's three unit tests have not been run, nor have the gateway's and the replicas' tests.
+**`and_serves_most_of_it_throughout_a_burst` failed,** which is why it is not applied. The congested leader's 180 seeds were run only in a shorter form. Its rule for elections was then widened, and has not been simulated since.
+The gateway's and the replicas' tests pass. So do two of its unit tests, and the rejoin's has not been run.
 
 ## The others
 

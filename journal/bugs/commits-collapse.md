@@ -165,7 +165,8 @@ In the simulator, a burst of transactions in a flood of plain writes gets about 
 After the burst that drains by the spare 30% of the capacity, which takes 2.7 s, and the stores have 0.1 s of work queued too. The longest wait falls steadily from 988 ms, and is 255 at the limit of 3 s.
 
 In [a patch](../three-limits.patch), **not applied,** a call waits only 0.5 s once a flood has lasted 2 s. The longest wait afterwards is then 208 ms, and as much is served, in the one seed that was run.
-But with that patch `and_serves_most_of_it_throughout_a_burst` fails. That has not been traced.
+But that change alone makes `and_serves_most_of_it_throughout_a_burst` fail: 1,437 of the third second's transactions commit, and about 2,000 of each later one's.
+That is the second in which the wait falls by 0.3 s, and the test counts commits by when they began. Shortening the wait gradually was not tried.
 
 ## Test
 - `a_longer_round_trip_is_not_taken_for_overload_though_writers_keep_a_queue` and `writes_that_wait_for_index_credit_too_are_normal_soon_after_a_flood`, in `crates/roles/tests/gateway/`.

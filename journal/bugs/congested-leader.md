@@ -87,6 +87,8 @@ In [a patch](../three-limits.patch), [not applied yet](../loosened-tests.md#thre
 Seed 122 then takes 1.3 s. In seeds 0 to 209, with the links narrowed for 7 s in place of 12, the median was 0.9 s and the three worst 2.6, 2.2 and 2.1.
 That is too few to show a change in a miss of one in 800. The worst of them, 183, has the first cause above, which the patch leaves. Having a stalled leader name no neighbour as well changed none of the worst of 60 seeds.
 
+Its unit test then showed that a follower may never have heard its neighbours' states, and so found no quorum sound. The patch now counts such members. The figures above are from before that.
+
 ## Tests
 
 `a_leader_does_not_stop_for_a_successor_behind_a_congested_link`, in `crates/replication/tests/replicas/placement.rs`, failed first.
