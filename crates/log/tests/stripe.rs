@@ -334,6 +334,22 @@ fn a_write_is_too_old_only_once_what_rules_it_out_has_been_folded() {
     }
 }
 
+// Known issue: cut-off-region-never-says-too-old.
+#[test]
+#[should_panic(expected = "it waits for another write's fold")]
+fn a_cut_off_region_says_too_old_of_an_id_that_was_ruled_out_before_the_cut() {
+    let mut leader = StripeHarness::elected();
+    (leader.next.sequence, leader.next.settled_below) = (1, 2);
+    leader.write(Ack::Global, 8);
+    leader.commit();
+    leader.fold_through(leader.log.length());
+    leader.answers();
+    leader.write(Ack::Regional, 8);
+    leader.commit();
+    let answers = leader.send_first(Ack::Regional, 8);
+    assert_eq!(answers, [Err(DenialReason::TooOld)], "it waits for another write's fold");
+}
+
 /// Its stamp is newer than any that its name has run with, so no horizon would cover it.
 #[test]
 fn a_write_that_was_turned_away_for_its_id_does_not_run_once_its_name_is_forgotten() {
