@@ -112,8 +112,8 @@ impl Clause<'_> {
         Ok(Some(text.into()))
     }
 
-    /// The name as `ENTITY.ATTRIBUTE`, unless that may run on to a later operator.
-    fn field(&self) -> Parsed<Field> {
+    /// The name, as `ENTITY.ATTRIBUTE`, unless that may run on to a later operator.
+    fn field_name(&self) -> Parsed<&str> {
         let is_word = |it: &str| it.chars().all(|it| it.is_alphanumeric() || "_- ".contains(it));
         let before_signs = self.operand.rsplit(SIGNS).skip(1);
         let mut names = before_signs.filter_map(|it| Some(it.rsplit_once('.')?.1));
@@ -123,7 +123,7 @@ impl Clause<'_> {
                 "it has two operators; put the field, or the value, in double quotes".into()
             );
         }
-        field(&self.name)
+        Ok(&self.name)
     }
 
     fn present(&self) -> Parsed<Value> {
@@ -145,7 +145,20 @@ fn assignment<'a>(text: &'a str, shape: &str) -> Parsed<Clause<'a>> {
     found.ok_or_else(|| format!("expected {shape}"))
 }
 
+/// A field that is read. Only a write's [`target`] can be in brackets.
 fn field(text: &str) -> Parsed<Field> {
+    let field = split_field(text)?;
+    if [text, &field.entity].into_iter().filter_map(in_brackets).any(|it| it.contains('.')) {
+        return Err("only the entity that is written can be [ENTITY.ATTRIBUTE]; give a key".into());
+    }
+    Ok(field)
+}
+
+fn in_brackets(text: &str) -> Option<&str> {
+    text.strip_prefix('[')?.strip_suffix(']')
+}
+
+fn split_field(text: &str) -> Parsed<Field> {
     let (entity, attribute) = text.rsplit_once('.').ok_or("expected ENTITY.ATTRIBUTE")?;
     Ok(Field::new(entity, attribute))
 }
@@ -224,12 +237,12 @@ pub(super) fn condition(text: &str) -> Parsed<Condition> {
         Operator::GreaterThan => Test::GreaterThan(clause.present()?),
         Operator::AtLeast => Test::AtLeast(clause.present()?),
     };
-    Ok(Condition::Test(clause.field()?, test))
+    Ok(Condition::Test(field(clause.field_name()?)?, test))
 }
 
 /// A key, or `[ENTITY.ATTRIBUTE]` for the entity whose key that attribute holds.
 fn target(text: &str) -> Parsed<WriteTarget> {
-    match text.strip_prefix('[').and_then(|inner| inner.strip_suffix(']')) {
+    match in_brackets(text) {
         Some(holder) => field(holder).map(WriteTarget::From),
         None => Ok(WriteTarget::Key(text.into())),
     }
@@ -237,7 +250,7 @@ fn target(text: &str) -> Parsed<WriteTarget> {
 
 fn edit(text: &str, operand: impl FnOnce(&Clause) -> Parsed<Edit>) -> Parsed<WriteIntent> {
     let clause = assignment(text, "ENTITY.ATTRIBUTE=...")?;
-    let Field { entity, attribute } = clause.field()?;
+    let Field { entity, attribute } = split_field(clause.field_name()?)?;
     let (target, edits) = (target(&entity)?, vec![(attribute, operand(&clause)?)]);
     Ok(WriteIntent { target, remove: false, edits })
 }
@@ -323,6 +336,17 @@ mod tests {
             assert!(read(&format!("{name}@7")).is_err(), "{name}");
             assert!(copy(&format!("a.n={name}")).is_err() && remove(name).is_err(), "{name}");
         }
+    }
+
+    #[test]
+    fn brackets_are_refused_wherever_they_are_not_followed() {
+        for name in ["[c/3.slot].h", r#""[c/3.slot].h""#, "[c/3.slot]"] {
+            assert!(condition(&format!("{name}=null")).is_err(), "{name}");
+            assert!(read(&format!("{name}@7")).is_err(), "{name}");
+            assert!(copy(&format!("a.n={name}")).is_err(), "{name}");
+        }
+        assert!(set("[[c/3.slot].bay].n=1").is_err() && remove("[[c/3.slot].bay]").is_err());
+        assert_eq!(condition("[::1].n=1"), Ok(when("[::1]", "n").equals(1)));
     }
 
     #[test]
