@@ -8,6 +8,7 @@ Empty cells at the end of a row were not counted, so that a delimiter might end 
 
 ## Fix
 A row with more cells than the header is bad. If every row of the file has more, the narrowest sets the limit, with a note. A sample would not do: in a file sorted by price, the first rows all have the extra comma.
+The file is now refused [if most rows are longer](short-row-outvotes-the-rest.md).
 
 ## Test
 `testing/interop/test_misread_files.py`, `test_a_cell_too_many_makes_a_bad_row_even_if_the_last_is_empty`.

@@ -101,6 +101,10 @@ REFUSED = {
     "joined-with-another-key": ("id,from,to\na,OSL,BGO\nno,to,from\nb,BGO,OSL\n", "line 3 seems"),
     "joined-after-a-gap": ("id,from,to,s\na,O,B,x\n\nno,To,From,t\nb,B,O,x\n", "line 4 seems"),
     "joined-under-numbers": ("id,from,to,kg\na,O,B,1\nno,to,from,lb\nb,B,O,2\n", "line 3 seems"),
+    "joined-with-another-delimiter": ("id,kg\na,2\nid;kg\nb;1,5\n", "line 3 seems"),
+    "joined-with-quotes-and-tabs": ('id,kg\na,2\n"id"\t"kg"\nb\t1,5\n', "line 3 seems"),
+    "one-short-row": ("id,price,off,n\na,10,1,5,\nb,20,7,\nc,30,3,9,\n", "line 3 has 4 cells"),
+    "one-long-row": ("id,price,off,\na,10,1\nb,1,250,\nc,30,3\n", "line 3 has 4 cells"),
     "ditto-after-a-space": ('id,kg,at\na,1,"Acme, Ltd\nOslo"\nb,2,"\nc, 3, "\n', "lines 4 to 5"),
     "open-quote": ('id,s\na,x\nb,"Big\nc,z\nd,z\n', "line 3: a quote is left open"),
     "title": ("Sorted by:,id\n\nid,kg\na,10\n", "--header-line"),
@@ -183,6 +187,7 @@ def test_rows_may_name_columns(load: Importer) -> None:
         "id,home,away,winner,loser\na,X,Y,away,home\n",
         "id,red,green\na,red,green\n",
         "id,0,1,2\na,2,0,1\n",
+        "id,mail,phone,first,then,age\na,x,y,mail,phone,41\na,x,y,phone,mail,\n",
     ]:
         assert (list(load(text)), load.status) == (["a"], 0)
 
@@ -200,8 +205,15 @@ def test_a_cell_of_several_lines_needs_no_option(load: Importer, quoting: Any) -
 def test_a_cell_too_many_makes_a_bad_row_even_if_the_last_is_empty(
     load: Importer, header: str, row: str
 ) -> None:
-    text = f"id,price,off{header}\n" + f"a,1,250,{row}\n" * 150 + f"b,980,10{row}\n"
+    names, long, sound = f"id,price,off{header}\n", f"a,1,250,{row}\n", f"b,980,10{row}\n"
+    text = names + long * 150 + sound * 150
     assert (load(text), load.status) == ({"b": {"price": 980, "off": 10}}, 1)
+    assert (load(names + long * 150 + sound), load.status) == ({}, 1)
+
+
+def test_so_does_a_cell_too_few(load: Importer) -> None:
+    text = "id,price,off,n,\na,10,1,5,\nb,20,7,\nc,30,3,9,\n"
+    assert (list(load(text)), load.status) == (["a", "c"], 1)
 
 
 def test_a_decimal_mark_changes_no_other_column_in_silence(load: Importer) -> None:
@@ -300,6 +312,20 @@ def test_a_period_is_refused_and_a_long_decimal_is_noted(load: Importer) -> None
     duckdb.connect().execute("COPY (SELECT 'a' AS id, 12.5::DECIMAL AS kg) TO 'a.parquet'")
     assert load(Path("a.parquet")) == {"a": {"kg": "12.500"}}
     assert 'column "kg" is kept as text' in load.said
+
+
+def test_an_index_that_pandas_saves_as_a_range_is_a_column(load: Importer) -> None:
+    def indexed(name: str | None) -> pa.Table:
+        index = {"kind": "range", "name": name, "start": 2030, "stop": 2020, "step": -5}
+        return pa.table(
+            {"id": [*"ab"]}, metadata={"pandas": json.dumps({"index_columns": [index]})}
+        )
+
+    assert load(indexed("year")) == {"a": {"year": 2030}, "b": {"year": 2025}}
+    assert load(indexed("year"), "--key=year") == {"2030": {"id": "a"}, "2025": {"id": "b"}}
+    assert (load(indexed("year"), "--ignore=year"), load.status) == ({}, 0)
+    assert (load(indexed(None)), load.status) == ({}, 0)
+    assert load(indexed("year").slice(1)) == {} and 'column "year" is left out' in load.said
 
 
 def test_a_bad_parquet_cell_keeps_out_only_its_own_row(load: Importer) -> None:

@@ -2,9 +2,11 @@
 
 import json
 import os
+import shutil
 import subprocess
 import threading
 import zipfile
+from contextlib import ExitStack
 from datetime import datetime
 from decimal import Decimal
 from importlib.util import find_spec
@@ -21,6 +23,7 @@ from meridian import remove, update
 from faulty_gateway import Call, FaultyGateway
 from harness import BINARY, PATIENCE, Cluster, Process, eventually, repeating, state
 from test_docs import examples
+from test_postgres import Small
 
 
 @pytest.fixture(autouse=True)
@@ -246,6 +249,25 @@ def test_a_killed_import_goes_on_and_writes_each_row_once_in_order(
             if entry.position >= done["position"]:
                 break
         assert written == {str(key): list(range(key, rows, keys)) for key in range(keys)}
+
+
+def test_an_import_does_not_begin_again_by_itself_after_a_restore(tmp_path: Path) -> None:
+    """It cannot print its result, so it keeps its progress."""
+    Path("a.csv").write_text("id,status\na,new\n")
+    words = "import", "a.csv", "--key=id"
+    with ExitStack() as stack, open("/dev/full", "w") as full:
+        cluster = Small(tmp_path, stack, "").found()
+        subprocess.run([BINARY, *words, "--cluster", cluster.file], stdout=full, timeout=PATIENCE)
+        cluster.client().write(update("a").set(status="delivered"))
+        cluster.run("backup", "--to=backup")
+        cluster.main.kill()
+        shutil.rmtree(tmp_path / "main")
+        cluster.main.start()
+        cluster.run("init", "--found")
+        cluster.run("restore", "--from=backup")
+        assert "has been restored" in failure(cluster, *words)
+        assert values(cluster, "") == {"a": {"status": "delivered"}}
+        assert cluster.run(*words, "--restart")["rows"] == 1
 
 
 def forget_ids(cluster: Cluster, client: str, below: int, call: str, entity: str) -> None:

@@ -96,10 +96,8 @@ impl Checkpoint {
         if !resume.restart && path.try_exists()? {
             let earlier: Progress = serde_json::from_slice(&fs::read(&path)?)
                 .with_context(|| format!("{} is damaged; {RESTART_ADVICE}", path.display()))?;
-            if !LogId::conflict(earlier.bookmark.log, now.log) {
-                earlier.check_resumable_by(&resume.holder)?;
-                progress = Progress { holder: progress.holder, ..earlier };
-            }
+            earlier.check_resumable_by(&resume.holder, now)?;
+            progress = Progress { holder: progress.holder, ..earlier };
         }
         Ok(Self { path, _lock: lock, progress: Mutex::new(progress), saved: Mutex::default() })
     }
@@ -149,7 +147,12 @@ impl Checkpoint {
 }
 
 impl Progress {
-    fn check_resumable_by(&self, holder: &Option<String>) -> Result<()> {
+    fn check_resumable_by(&self, holder: &Option<String>, now: &Bookmark) -> Result<()> {
+        ensure!(
+            !LogId::conflict(self.bookmark.log, now.log),
+            "the cluster has been restored or founded again since this import began, and may have \
+             some of its rows; {RESTART_ADVICE}"
+        );
         let release = &self.release;
         ensure!(
             release == RELEASE,

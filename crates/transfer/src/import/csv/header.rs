@@ -110,7 +110,7 @@ impl Header {
         Ok(on_key.or(self.check_shared_names(record, columns, options)?))
     }
 
-    /// Finds a header that calls the key something else, or is joined to the end of a row.
+    /// Finds a header that calls the key something else, ends a row, or has another delimiter.
     fn check_shared_names(
         &self,
         record: &Record,
@@ -119,14 +119,16 @@ impl Header {
     ) -> Result<Option<Doubt>> {
         let places = labels(record).enumerate();
         let places = Vec::from_iter(places.filter_map(|(at, it)| Some((at, self.column_of(it)?))));
-        let is_joint = self.may_be_joint(record);
+        let is_joint = self.may_be_joint(record) || self.has_other_delimiter(record);
         if places.is_empty() && !is_joint {
             return Ok(None);
         }
         let shared = places.iter().unique_by(|it| it.1).count();
         let (has_several, has_all_but_one) = (shared > 1, shared + 1 >= self.record.width());
-        let stands_out =
-            record.follows_gap || (columns.iter().any(Evidence::is_typed) && is_all_text(record));
+        let is_value = |cell: &str| !cell.is_empty() && !options.is_null(cell);
+        let mut typed = labels(record).zip(columns).filter(|(_, column)| column.is_typed());
+        let stands_out = record.follows_gap
+            || (is_all_text(record) && typed.any(|(cell, _)| utf8(cell).is_ok_and(is_value)));
         // A row may name columns, as a match's winner is `home`, so one sign is too few.
         let signs = [has_several, has_all_but_one, stands_out].into_iter().filter(|it| *it).count();
         let moves_columns = signs > 1 && places.iter().any(|(at, own)| at != own);
@@ -150,6 +152,15 @@ impl Header {
         };
         record.width() > self.names.len()
             && labels(record).enumerate().skip(self.record.width().saturating_sub(1)).any(has_name)
+    }
+
+    /// Whether a record is too short for a row, and another delimiter sets off a name in it.
+    fn has_other_delimiter(&self, record: &Record) -> bool {
+        let is_delimiter = |byte: &u8| DELIMITERS.contains(byte);
+        let divided = labels(record).filter(|cell| cell.iter().any(is_delimiter));
+        let mut pieces = divided.flat_map(|cell| cell.split(|it| is_delimiter(it) || *it == b'"'));
+        record.cells.len() < self.record.width()
+            && pieces.any(|it| self.column_of(it.trim_ascii()).is_some())
     }
 
     /// The place of the column that a cell names, in any case.

@@ -4,6 +4,7 @@ mod doubts;
 mod header;
 mod records;
 
+use std::collections::BTreeMap;
 use std::path::Path;
 
 use anyhow::{Result, bail, ensure};
@@ -23,7 +24,7 @@ pub(super) struct CsvFile {
     header: Header,
     /// For each column through the last that has a name.
     columns: Vec<(ColumnUse, ColumnType)>,
-    /// The most cells that a row may have, empty ones included.
+    /// How many cells a row must have, empty ones included.
     row_cells: usize,
 }
 
@@ -46,7 +47,7 @@ impl CsvFile {
         }
         if file.row_cells > names.len() {
             survey.note(format!(
-                "{shown}: every row has more cells than the header; empty ones at the end are dropped"
+                "{shown}: its rows have more cells than the header; empty ones at the end are dropped"
             ));
         }
         let mut columns = Vec::from_iter(names.iter().map(|_| Evidence::default()));
@@ -87,20 +88,27 @@ impl CsvFile {
         Ok(Self { row_cells: Self::row_cells(path, &header, options)?, header, columns })
     }
 
-    /// As many as the header has, unless every whole row has more. One that has more than the others
-    /// has a delimiter in some cell, even if all that this pushes out is an empty one.
+    /// Of the whole rows' lengths, the nearest to the header's. A row of another has gained or lost a
+    /// delimiter, even if only empty cells at its end show that. Fails if more rows have another.
     fn row_cells(path: &Path, header: &Header, options: &ImportOptions) -> Result<usize> {
         let mut records = Records::new(TextFile::open(path, options.encoding)?, header.dialect);
-        let (own, mut fewest) = (header.names.len(), None);
-        while fewest.is_none_or(|it| it > own)
-            && let Some(record) = records.next()?
-        {
+        let (own, mut lengths) = (header.names.len(), BTreeMap::new());
+        while let Some(record) = records.next()? {
             let found = record.cells.len();
             if header.has_row(record) && found >= header.record.width() && record.width() <= own {
-                fewest = Some(found.min(fewest.unwrap_or(found)));
+                let (rows, _first_line) = lengths.entry(found).or_insert((0_u64, record.line));
+                *rows += 1;
             }
         }
-        Ok(own.max(fewest.unwrap_or(own)))
+        let nearest = lengths.iter().min_by_key(|(cells, _)| cells.abs_diff(own));
+        let Some((&cells, &(rows, line))) = nearest else { return Ok(own) };
+        if let Some((other, (_, first))) = lengths.iter().find(|(_, (others, _))| *others > rows) {
+            bail!(
+                "line {line} has {cells} cells, but more rows have {other}, as line {first} does, \
+                 and either may have values in the wrong columns; give each row the header's {own}"
+            );
+        }
+        Ok(cells)
     }
 
     pub(super) fn names(&self) -> &[String] {
@@ -184,9 +192,11 @@ impl CsvFile {
         } else if record.has_stray_quote {
             let advice = "quote the whole cell and double each quote inside it, or see --quotes";
             Err(format!("a cell goes on after its closing quote; {advice}"))
-        } else if found < named || found > self.row_cells || record.width() > allowed {
+        } else if found != self.row_cells || record.width() > allowed {
             let extent = if last > record.line { &format!(" through line {last}") } else { "" };
-            Err(format!("it has {found} cells{extent}, and the header names {named} columns"))
+            let cells = self.row_cells;
+            let rows = if cells > named { &format!(", in rows of {cells} cells") } else { "" };
+            Err(format!("it has {found} cells{extent}, and the header names {named} columns{rows}"))
         } else {
             Ok(())
         }

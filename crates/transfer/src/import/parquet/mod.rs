@@ -1,5 +1,6 @@
 //! Parquet files, read a page at a time.
 
+mod range_index;
 mod raw;
 mod schema;
 mod values;
@@ -17,6 +18,7 @@ use parquet::record::Row as Record;
 use parquet::record::reader::TreeBuilder;
 use parquet::schema::types::{SchemaDescPtr, SchemaDescriptor, Type, TypePtr};
 
+use self::range_index::RangeIndex;
 use self::raw::PlainRowGroup;
 use self::schema::Column;
 use super::ImportOptions;
@@ -32,6 +34,7 @@ pub(super) struct ParquetFile {
     attributes: AttributeMap,
     /// Those that are not ignored.
     columns: Vec<UsedColumn>,
+    index: Option<(RangeIndex, ColumnUse)>,
 }
 
 pub(super) struct Surveyed {
@@ -66,8 +69,11 @@ impl ParquetFile {
         let (mut copies, own): (Vec<_>, Vec<_>) = (Column::all(metadata)?.into_iter())
             .partition(|it| it.name() != options.key && attributes.is_copy(it.name()));
         copies.retain(|it| !is_ignored(it.name()) && !is_ignored(attributes.of(it.name())));
+        let index =
+            RangeIndex::read(metadata).filter(|it| it.fits(metadata.num_rows().cast_unsigned()));
+        let usage = index.as_ref().map(|it| options.use_of(&it.name));
         // A name that an export has made up may be longer than an attribute's.
-        let names = own.iter().map(Column::name);
+        let names = own.iter().map(Column::name).chain(index.iter().map(|it| &*it.name));
         let names = names.filter(|it| *it == options.key || attributes.of(it) == *it);
         options.uses_of(&names.collect_vec())?;
         let mut columns = Vec::new();
@@ -98,7 +104,7 @@ impl ParquetFile {
                 attributes.of(name)
             );
         }
-        Ok(Self { reader, attributes, columns })
+        Ok(Self { reader, attributes, columns, index: index.zip(usage) })
     }
 
     fn check(&self, survey: &mut Survey<'_>) -> Result<Surveyed> {
@@ -110,11 +116,11 @@ impl ParquetFile {
         }
         let (options, has_copies) =
             (survey.options, self.columns.iter().any(|it| !it.copies.is_empty()));
-        self.for_each_record(|_, record| {
+        self.for_each_record(|number, record| {
             survey.count_row();
             if has_copies {
                 // The second pass reports a bad row.
-                _ = self.row(record, options, &mut |own, copy| {
+                _ = self.row(number, record, options, &mut |own, copy| {
                     survey.note(format!(
                         "columns {own:?} and {copy:?} differ in some rows, where {own:?} is imported"
                     ));
@@ -123,13 +129,22 @@ impl ParquetFile {
             Ok(())
         })?;
         let metadata = self.reader.metadata().file_metadata();
-        let fields = metadata.schema().get_fields();
+        let (fields, index) = (metadata.schema().get_fields(), RangeIndex::read(metadata));
         let names = fields.iter().flat_map(|it| [it.name(), self.attributes.of(it.name())]);
+        if let (Some(RangeIndex { name, .. }), None) = (&index, &self.index) {
+            survey.note(format!(
+                "column {name:?} is left out: pandas saved it as a range, which does not fit the \
+                 rows; save it with index=True"
+            ));
+        }
+        let names = names.chain(index.iter().map(|it| &*it.name));
         Ok(Surveyed { names: names.map(String::from).collect(), is_export: is_export(metadata) })
     }
 
     pub(super) fn read(&self, options: &ImportOptions, visit: RowVisitor<'_>) -> Result<()> {
-        self.for_each_record(|number, it| visit(number, self.row(it, options, &mut |_, _| {})))
+        self.for_each_record(|number, it| {
+            visit(number, self.row(number, it, options, &mut |_, _| {}))
+        })
     }
 
     /// A record has a field for each used column, followed by one for each of its copies.
@@ -155,6 +170,7 @@ impl ParquetFile {
     /// `on_edit` is given the names of a column and a copy that no longer agree.
     fn row(
         &self,
+        number: u64,
         record: &Record,
         options: &ImportOptions,
         on_edit: &mut dyn FnMut(&str, &str),
@@ -177,6 +193,14 @@ impl ParquetFile {
             match (usage, exact.or(shown)) {
                 (ColumnUse::Attribute(name), value) => values.extend(value.map(|it| (name, it))),
                 (_, value) => key = value,
+            }
+        }
+        if let Some((index, usage)) = &self.index {
+            let value = index.value(number - 1).map(Value::Integer);
+            match usage {
+                ColumnUse::Attribute(name) => values.extend(value.map(|it| (name, it))),
+                ColumnUse::Key => key = value,
+                ColumnUse::Ignored => {}
             }
         }
         let changes = values.iter().map(|(name, value)| (name, Some(value.as_ref()))).collect();
