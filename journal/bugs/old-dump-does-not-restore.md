@@ -15,6 +15,10 @@ That is ugly. These were considered, and not built:
 - An OID or a token in the function's text. A dump that is restored beside its renamed original has the same one.
 - A check in the views. They too would depend on what is dropped before them.
 
+A review kept it, since the only other way is to let that restore fail. But it chose its body by the search path, so once an owner had changed that of `whole_position()`, the views were empty, with no error.
+It now goes by its argument: `the_views_are_right_under_a_stricter_search_path`, in `crates/stores/tests/postgres/readers.rs`. One boot id in 2³² looks like such an argument, and its opening fails and is tried again.
+Once dumps of 0.2.0 need not restore in place, make it two functions.
+
 **Test.** `test_copies_in_postgres_and_on_s3_open_whole`, in `testing/interop/test_old_data.py`, ends by restoring each release's dump.
 
 **Cost.** `DROP FUNCTION fencing_token` needs `CASCADE`, and `DROP VIEW progress` no longer does. No row or column changed, so the format keeps its version, with a new hash of `tables.sql`.

@@ -7,6 +7,6 @@
 **Fix.** Each host's whole handshake has the timeout. A deadline for each statement would not do, since some rightly read a whole shard. So while a statement is unanswered, the node
 asks the same host for a new connection, once in each timeout. Only silence ends the wait.
 
-**Not fixed.** [One backend that hangs](pg-hung-backend.md), as on a stuck disk, is waited for while the server still lets others in.
+**Not fixed.** [One backend that hangs inside a statement](pg-hung-backend.md), as on a stuck disk, is waited for while the server still lets others in.
 
 **Test.** `test_a_frozen_server_is_left_for_the_next_in_the_url`, in `testing/interop/test_postgres.py`.

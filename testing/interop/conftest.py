@@ -1,10 +1,11 @@
 import secrets
+from contextlib import ExitStack
 
 import httpx
 import pytest
 
 from harness import PATIENCE, Cluster, eventually
-from servers import S3, Postgres
+from servers import S3, Postgres, Tables
 from tools import browser_page
 
 
@@ -52,6 +53,17 @@ def page():
 def postgres():
     with Postgres() as server:
         yield server
+
+
+@pytest.fixture
+def tables(postgres):
+    return Tables(postgres)
+
+
+@pytest.fixture
+def stack():
+    with ExitStack() as stack:
+        yield stack
 
 
 @pytest.fixture(scope="session")

@@ -26,8 +26,7 @@ import harness
 from harness import PATIENCE, Cluster, Process, eventually, repeating, settled
 from recorded_callers import CommandLine, Grpc, GrpcSession, Python
 from recorded_rows import END, KEYS, Recorder
-from servers import S3, Postgres
-from test_postgres import Tables
+from servers import S3, Postgres, Tables
 from test_scenarios import LANGUAGES, Scene, driver_command
 
 sys.path.append(str(AUDIT := harness.ROOT / "testing/audit"))

@@ -11,7 +11,7 @@ from collections.abc import Iterator
 from typing import Any
 
 from recorded_callers import NO_EFFECT, PREFIX, UNKNOWN, Result, committed, timeout_ms
-from test_postgres import Tables
+from servers import Tables
 from test_scenarios import Failed
 
 KEYS = [f"{PREFIX}{n}" for n in range(60)]

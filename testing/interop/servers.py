@@ -95,6 +95,31 @@ class Postgres(Process):
         shutil.rmtree(self.folder)
 
 
+class Tables:
+    def __init__(self, postgres):
+        self.postgres, self.url = postgres, postgres.new_database()
+
+    def query(self, sql):
+        """The one row, or `None` while the database is down, or refuses, or has no tables."""
+        absent = psycopg.OperationalError, psycopg.errors.UndefinedTable
+        with suppress(*absent), self.postgres.connect(self.url) as connection:
+            cursor = connection.execute(sql)
+            return cursor.fetchone() if cursor.description else ()
+
+    def look(self, prefix=""):
+        """The position, the rows, and whether the shards differ, as one statement sees them."""
+        return self.query(f"""SELECT position,
+            (SELECT coalesce(jsonb_object_agg(key, attributes), '{{}}') FROM meridian.entities
+                WHERE key LIKE '{prefix}%'),
+            (SELECT max(position) > min(position) FROM meridian.shards)
+            FROM meridian.progress""")
+
+    def at(self, position):
+        reached = f"SELECT 1 FROM meridian.progress WHERE position >= {position}"
+        eventually(f"the table reaches {position}", lambda: self.query(reached))
+        return self.look()[1]
+
+
 class PgBouncer(Process):
     """At its defaults, but for `settings`."""
 

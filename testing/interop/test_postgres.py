@@ -10,10 +10,9 @@ import random
 import shutil
 import signal
 import time
-from contextlib import ExitStack, suppress
+from contextlib import suppress
 
 import httpx
-import psycopg
 import pytest
 from meridian import Entry, remove, update
 
@@ -29,35 +28,10 @@ from harness import (
     settled,
     state,
 )
-from servers import PgBouncer, Postgres
+from servers import PgBouncer, Postgres, Tables
 
 MAIN = ["gateway", "hub"]
 MAIN += [f"{kind}/{n}" for kind in ["stripe", "kv", "index", "archive", "stream"] for n in (0, 1)]
-
-
-class Tables:
-    def __init__(self, postgres):
-        self.postgres, self.url = postgres, postgres.new_database()
-
-    def query(self, sql):
-        """The one row, or `None` while the database is down, or refuses, or has no tables."""
-        absent = psycopg.OperationalError, psycopg.errors.UndefinedTable
-        with suppress(*absent), self.postgres.connect(self.url) as connection:
-            cursor = connection.execute(sql)
-            return cursor.fetchone() if cursor.description else ()
-
-    def look(self, prefix=""):
-        """The position, the rows, and whether the shards differ, as one statement sees them."""
-        return self.query(f"""SELECT position,
-            (SELECT coalesce(jsonb_object_agg(key, attributes), '{{}}') FROM meridian.entities
-                WHERE key LIKE '{prefix}%'),
-            (SELECT max(position) > min(position) FROM meridian.shards)
-            FROM meridian.progress""")
-
-    def at(self, position):
-        reached = f"SELECT 1 FROM meridian.progress WHERE position >= {position}"
-        eventually(f"the table reaches {position}", lambda: self.query(reached))
-        return self.look()[1]
 
 
 class Small(Cluster):
@@ -115,17 +89,6 @@ class Small(Cluster):
 
     def seedings(self, node):
         return sum(self.metric(node, "seedings_total"))
-
-
-@pytest.fixture
-def tables(postgres):
-    return Tables(postgres)
-
-
-@pytest.fixture
-def stack():
-    with ExitStack() as stack:
-        yield stack
 
 
 def churn(client, keys):

@@ -15,22 +15,11 @@ from harness import BINARY, Process, eventually
 from known_issues import open_bug
 from servers import Postgres
 from test_nodes import free_machine
-from test_postgres import Small, Tables
+from test_postgres import Small
 
 SESSIONS = "FROM pg_stat_activity WHERE datname = current_database() AND pid <> pg_backend_pid()"
 SESSIONS += " AND backend_type = 'client backend'"
 REFUSED = "that schema is kept by"
-
-
-@pytest.fixture
-def tables(postgres):
-    return Tables(postgres)
-
-
-@pytest.fixture
-def stack():
-    with ExitStack() as stack:
-        yield stack
 
 
 def write(cluster, key="a"):
@@ -214,8 +203,50 @@ def test_a_repair_leaves_a_divided_copy_healthy(tables, stack, tmp_path):
     eventually("the cluster is healthy", cluster.is_healthy)
 
 
-@open_bug("pg-hung-backend", "the copy still waits")
+def freeze(stack, backends):
+    for backend in backends:
+        os.kill(backend, signal.SIGSTOP)
+        stack.callback(os.kill, backend, signal.SIGCONT)
+
+
+def block_writers(tables, stack, cluster):
+    """Gives a connection that holds a lock, and the two backends that wait for it."""
+    holder = stack.enter_context(tables.postgres.connect(tables.url))
+    holder.execute("BEGIN; LOCK meridian.versions IN SHARE MODE")
+    write(cluster)
+    waiting = f"SELECT array_agg(pid) {SESSIONS} AND wait_event_type = 'Lock' HAVING count(*) = 2"
+    return holder, eventually("both writers wait", lambda: tables.query(waiting))[0]
+
+
 def test_a_backend_that_hangs_is_left_for_a_new_one(tables, stack, tmp_path):
+    def has_frozen_outside_a_transaction():
+        with ExitStack() as attempt:
+            if tables.query(is_idle):
+                freeze(attempt, [backend])
+                return tables.query(is_idle) and stack.push(attempt.pop_all())
+
+    cluster = Small(tmp_path, stack, f"{tables.url}?connect_timeout=2").found().grow()
+    tables.at(write(cluster))
+    eventually("the cluster is healthy", cluster.is_healthy)
+    holder, [backend, _] = block_writers(tables, stack, cluster)
+    is_idle = f"SELECT 1 {SESSIONS} AND pid = {backend}"
+    is_idle += " AND state = 'idle' AND wait_event = 'ClientRead'"
+    holder.execute("COMMIT")
+    eventually("a writer hangs", has_frozen_outside_a_transaction)
+    tables.at(write(cluster))
+
+
+def test_a_backend_that_waits_for_a_lock_is_kept(tables, stack, tmp_path):
+    cluster = Small(tmp_path, stack, f"{tables.url}?connect_timeout=2").found().grow()
+    tables.at(write(cluster))
+    holder, _ = block_writers(tables, stack, cluster)
+    said = f"waits for a lock, behind the processes [{holder.info.backend_pid}]"
+    eventually("it says so thrice", lambda: cluster.sql[0].log.read_text().count(said) >= 3)
+    assert not cluster.sql[0].logged("neither runs a statement")
+
+
+@open_bug("pg-hung-backend", "the copy still waits")
+def test_a_backend_that_hangs_inside_a_statement_is_left(tables, stack, tmp_path):
     """A waiting writer opens one session in each timeout, to see whether the server is alive."""
 
     def sessions():
@@ -223,18 +254,13 @@ def test_a_backend_that_hangs_is_left_for_a_new_one(tables, stack, tmp_path):
         return watcher.execute(mine).fetchone()[0]
 
     def has_moved():
-        return (
-            watcher.execute("SELECT position FROM meridian.progress").fetchone()[0] or 0
-        ) >= last
+        return watcher.execute(f"SELECT FROM meridian.progress WHERE position >= {last}").rowcount
 
     cluster = Small(tmp_path, stack, f"{tables.url}?connect_timeout=8").found().grow()
     tables.at(write(cluster))
-    eventually("the cluster is healthy", cluster.is_healthy)
-    watcher = stack.enter_context(tables.postgres.connect(tables.url))
-    writers = watcher.execute(f"SELECT pid {SESSIONS} ORDER BY backend_start LIMIT 2")
-    for [backend] in writers.fetchall():
-        os.kill(backend, signal.SIGSTOP)
-        stack.callback(os.kill, backend, signal.SIGCONT)
+    watcher, writers = block_writers(tables, stack, cluster)
+    freeze(stack, writers)
+    watcher.execute("COMMIT")
     before, last = sessions(), write(cluster)
-    eventually("it moves or sticks", lambda: has_moved() or sessions() > before + 4)
+    eventually("it moves or sticks", lambda: has_moved() or sessions() > before + 6)
     assert has_moved(), "the copy still waits"

@@ -6,7 +6,7 @@ use std::path::PathBuf;
 use std::sync::Arc;
 use std::time::Duration;
 
-use anyhow::{Context, Result, anyhow, ensure};
+use anyhow::{Context, Result, ensure};
 use percent_encoding::percent_decode_str;
 use rustls::pki_types::pem::PemObject;
 use rustls::pki_types::{CertificateDer, PrivateKeyDer};
@@ -32,6 +32,15 @@ struct TlsFiles {
     roots: Option<PathBuf>,
     certificate: Option<PathBuf>,
     key: Option<PathBuf>,
+}
+
+/// Drives a client's socket. Dropping it closes that.
+pub(super) struct SocketTask(AbortHandle);
+
+impl Drop for SocketTask {
+    fn drop(&mut self) {
+        self.0.abort();
+    }
 }
 
 pub(super) struct PgUrl {
@@ -114,7 +123,7 @@ fn without_hosts(all: &Config) -> Config {
 }
 
 impl PgHost {
-    fn timeout(&self) -> Duration {
+    pub(super) fn timeout(&self) -> Duration {
         self.config.get_connect_timeout().copied().unwrap_or(TIMEOUT)
     }
 
@@ -122,32 +131,17 @@ impl PgHost {
         self.config.get_options().is_some_and(|it| it.contains("search_path"))
     }
 
-    /// Gives the client, and the task that drives its socket.
-    pub(super) async fn connect(&self) -> Result<(Client, AbortHandle)> {
+    pub(super) async fn connect(&self) -> Result<(Client, SocketTask)> {
         let connect = async {
             if self.config.get_ssl_mode() == SslMode::Require {
                 let (client, socket) = self.config.connect(self.tls.connector()?).await?;
-                Ok((client, tokio::spawn(socket).abort_handle()))
+                Ok((client, SocketTask(tokio::spawn(socket).abort_handle())))
             } else {
                 let (client, socket) = self.config.connect(NoTls).await?;
-                Ok((client, tokio::spawn(socket).abort_handle()))
+                Ok((client, SocketTask(tokio::spawn(socket).abort_handle())))
             }
         };
         timeout(self.timeout(), connect).await.map_err(io::Error::from)?
-    }
-
-    /// Waits until the server is frozen. Its kernel still answers keepalives then, and a statement
-    /// may rightly take hours. So this asks for new connections, and takes even a refusal for life.
-    pub(super) async fn frozen(&self) -> anyhow::Error {
-        loop {
-            tokio::time::sleep(self.timeout()).await;
-            let is_timeout = |error: &io::Error| error.kind() == io::ErrorKind::TimedOut;
-            if let Err(error) = Box::pin(self.connect()).await
-                && error.downcast_ref().is_some_and(is_timeout)
-            {
-                return anyhow!("the server answers neither a statement nor a new connection");
-            }
-        }
     }
 }
 

@@ -1,6 +1,8 @@
 //! One blocking connection. Any failure is [`StoreError::Unreachable`], which delays the copy but
 //! loses nothing.
 
+mod watchdog;
+
 use std::collections::BTreeMap;
 use std::pin::Pin;
 use std::sync::{Arc, LazyLock, Mutex};
@@ -9,11 +11,10 @@ use std::time::Duration;
 use anyhow::anyhow;
 use futures_util::TryStreamExt;
 use tokio::runtime::{Builder, Runtime};
-use tokio::task::AbortHandle;
 use tokio_postgres::types::ToSql;
 use tokio_postgres::{Client, Row, RowStream, Statement};
 
-use super::address::PgHost;
+use super::address::{PgHost, SocketTask};
 use super::row::column;
 use crate::{Result, StoreError, lock};
 
@@ -51,14 +52,18 @@ pub(crate) type Params<'a> = &'a [&'a (dyn ToSql + Sync)];
 pub(crate) struct PgConnection {
     client: Client,
     pub(super) host: Arc<PgHost>,
-    socket: AbortHandle,
+    _socket: SocketTask,
     prepared: BTreeMap<&'static str, Statement>,
     /// The id of the server's process that has this session's settings.
     pub(super) backend: i32,
 }
 
 /// A stream of rows, with backpressure on the server.
-pub(crate) struct PgRows(Pin<Box<RowStream>>, Arc<PgHost>);
+pub(crate) struct PgRows {
+    rows: Pin<Box<RowStream>>,
+    host: Arc<PgHost>,
+    backend: i32,
+}
 
 impl PgConnection {
     /// Connects to the first of the hosts that will have it.
@@ -66,9 +71,9 @@ impl PgConnection {
         let mut failures = Vec::new();
         for host in hosts.iter().cloned() {
             match block_on(host.connect()) {
-                Ok((client, socket)) => {
+                Ok((client, _socket)) => {
                     let prepared = BTreeMap::new();
-                    return Self { client, host, socket, prepared, backend: 0 }.set_up();
+                    return Self { client, host, _socket, prepared, backend: 0 }.set_up();
                 }
                 Err(error) => failures.push(format!("{error:#}")),
             }
@@ -77,7 +82,7 @@ impl PgConnection {
     }
 
     fn set_up(mut self) -> Result<Self> {
-        let session = wait(&self.host, self.client.query_typed_one(SESSION, &[]))?;
+        let session = wait(&self.host, self.backend, self.client.query_typed_one(SESSION, &[]))?;
         self.backend = column(&session, "backend")?;
         if self.host.names_schema() && !column::<bool>(&session, "has_own_schema")? {
             let why = "a pooler has dropped the URL's search_path; use a database for each region";
@@ -88,39 +93,35 @@ impl PgConnection {
     }
 
     pub(crate) fn run(&self, statements: &str) -> Result<()> {
-        wait(&self.host, self.client.batch_execute(statements))
+        wait(&self.host, self.backend, self.client.batch_execute(statements))
     }
 
     /// Returns the number of rows changed.
     pub(crate) fn execute(&mut self, sql: &'static str, params: Params<'_>) -> Result<u64> {
         let statement = self.prepare(sql)?;
-        wait(&self.host, self.client.execute(&statement, params))
+        wait(&self.host, self.backend, self.client.execute(&statement, params))
     }
 
     pub(crate) fn query(&mut self, sql: &'static str, params: Params<'_>) -> Result<PgRows> {
         let statement = self.prepare(sql)?;
-        Ok(PgRows(
-            Box::pin(wait(&self.host, self.client.query_raw(&statement, params.iter().copied()))?),
-            Arc::clone(&self.host),
-        ))
+        let rows = wait(
+            &self.host,
+            self.backend,
+            self.client.query_raw(&statement, params.iter().copied()),
+        )?;
+        Ok(PgRows { rows: Box::pin(rows), host: Arc::clone(&self.host), backend: self.backend })
     }
 
     pub(crate) fn row(&mut self, sql: &'static str, params: Params<'_>) -> Result<Option<Row>> {
         let statement = self.prepare(sql)?;
-        wait(&self.host, self.client.query_opt(&statement, params))
+        wait(&self.host, self.backend, self.client.query_opt(&statement, params))
     }
 
     fn prepare(&mut self, sql: &'static str) -> Result<Statement> {
         if !self.prepared.contains_key(sql) {
-            self.prepared.insert(sql, wait(&self.host, self.client.prepare(sql))?);
+            self.prepared.insert(sql, wait(&self.host, self.backend, self.client.prepare(sql))?);
         }
         Ok(self.prepared[sql].clone())
-    }
-}
-
-impl Drop for PgConnection {
-    fn drop(&mut self) {
-        self.socket.abort();
     }
 }
 
@@ -142,19 +143,20 @@ impl Iterator for PgRows {
     type Item = Result<Row>;
 
     fn next(&mut self) -> Option<Self::Item> {
-        wait(&self.1, self.0.try_next()).transpose()
+        wait(&self.host, self.backend, self.rows.try_next()).transpose()
     }
 }
 
 fn wait<T>(
     host: &PgHost,
+    backend: i32,
     request: impl Future<Output = Result<T, tokio_postgres::Error>>,
 ) -> Result<T> {
     block_on(async {
         tokio::select! {
             biased;
             answer = request => answer.map_err(unreachable),
-            why = host.frozen() => Err(unreachable(why)),
+            why = watchdog::hung(host, backend) => Err(unreachable(why)),
         }
     })
 }

@@ -136,30 +136,38 @@ BEGIN
 END $$;
 
 -- Ties a boot to this very version of both triggers, so a lease also ends if a table is replaced,
--- or a trigger is turned off for a moment.
+-- or a trigger is turned off for a moment. It ends too if a view is dropped, which opening mends.
 --
--- Under the search path of `whole_position`, it is instead that function's body, and takes the OID of
--- `versions`. Restoring a dump of 0.2.0 drops the schema's objects by name, and fails if there is one
--- more, or if `whole_position` depends on `progress` or `shards`.
+-- Given the least bigint plus the OID of `versions`, it is instead the body of `whole_position`.
+-- Restoring a dump of 0.2.0 drops the schema's objects by name, and fails if there is one more, or if
+-- `whole_position` depends on `progress` or `shards`.
 CREATE OR REPLACE FUNCTION fencing_token(boot bigint) RETURNS bigint
 LANGUAGE plpgsql STABLE PARALLEL SAFE AS $$
 DECLARE
+    versions oid;
+    home text;
     whole bigint;
 BEGIN
-    IF current_setting('search_path') <> 'pg_catalog, pg_temp' THEN
+    IF boot >> 32 <> -2147483648 THEN
         RETURN (SELECT boot # bit_xor(hashtextextended(oid || '/' || xmin, 0)) FROM pg_trigger
             WHERE tgrelid IN (to_regclass('versions'), to_regclass('shards'))
-            AND tgname = 'foreign_write' AND tgenabled = 'A' HAVING count(*) = 2);
+            AND tgname = 'foreign_write' AND tgenabled = 'A' HAVING count(*) = 2 AND num_nulls(
+                to_regclass('progress'), to_regclass('entities'), to_regclass('entity_attributes')) = 0);
     END IF;
-    -- The condition fails if another schema has just taken the name.
-    EXECUTE (SELECT format('SELECT position FROM %s.progress WHERE %L::regclass = $1', schema, identity)
-        FROM pg_identify_object('pg_class'::regclass, boot::oid, 0)) INTO whole USING boot::oid;
+    versions := boot & 4294967295;
+    home := (pg_identify_object('pg_class'::regclass, versions, 0)).schema;
+    -- The first condition fails if another schema has just taken the name. The second fails on a
+    -- logical subscriber until it has both tables, which it copies one by one.
+    EXECUTE format('SELECT position FROM %s.progress WHERE %L::regclass = $1 AND (
+            SELECT count(*) = 0 OR count(*) FILTER (WHERE srsubstate = ''r'') = 2
+            FROM pg_subscription_rel WHERE srrelid IN ($1, %L::regclass))',
+        home, home || '.versions', home || '.shards') INTO whole USING versions;
     IF whole IS NULL THEN
         RAISE object_not_in_prerequisite_state
             USING MESSAGE = 'the shards have no position in common yet',
                   HINT = 'The log is empty, or a shard is being filled or checked, or is far behind, or is not from this log. See meridian status.';
     -- A truncation hides rows from earlier snapshots too, but their pg_class still names the old file.
-    ELSIF NOT EXISTS (SELECT FROM pg_class WHERE oid = boot::oid AND relfilenode = pg_relation_filenode(oid)) THEN
+    ELSIF NOT EXISTS (SELECT FROM pg_class WHERE oid = versions AND relfilenode = pg_relation_filenode(oid)) THEN
         RAISE serialization_failure
             USING MESSAGE = 'versions has been truncated or rewritten since this snapshot was taken',
                   HINT = 'Run the transaction again.';
@@ -171,7 +179,7 @@ END $$;
 -- table through a renaming and a restore.
 CREATE OR REPLACE FUNCTION whole_position() RETURNS bigint
 LANGUAGE sql STABLE PARALLEL SAFE SECURITY DEFINER SET search_path = pg_catalog, pg_temp
-RETURN fencing_token('versions'::regclass::oid::bigint);
+RETURN fencing_token((1::bigint << 63) + 'versions'::regclass::oid::bigint);
 -- GUARDS
 
 CREATE OR REPLACE TRIGGER foreign_write BEFORE INSERT OR UPDATE OR DELETE OR TRUNCATE ON versions

@@ -76,6 +76,14 @@ fn a_schema_that_is_renamed_has_nothing_to_do_with_its_successor() {
 }
 
 #[test]
+fn the_views_are_right_under_a_stricter_search_path() {
+    let (_, disk, _store, _) = upgraded();
+    let before = disk.sql("TABLE entities ORDER BY key");
+    disk.sql("ALTER FUNCTION whole_position SET search_path = ''");
+    assert_eq!(disk.sql("TABLE entities ORDER BY key"), before);
+}
+
+#[test]
 fn tables_are_created_under_a_publication() {
     let (mut harness, disk, _, schema) = upgraded();
     disk.sql(&format!(
