@@ -195,6 +195,7 @@ paths:
         - {name: after, in: query, schema: {$ref: "#/components/schemas/Position"}, description: "Resume after this position, in any region. The default is the present."}
         - {name: Last-Event-ID, in: header, schema: {$ref: "#/components/schemas/Position"}, description: Overrides `after` and `snapshot`.}
         - {name: snapshot, in: query, schema: {type: boolean}, description: First send the matching entities at one position. Not with `after`.}
+        - {name: page, in: query, schema: {type: string}, description: "With `snapshot`, go on from this `next_page`. Send that event's bookmark too."}
         - {name: entity, in: query, schema: {$ref: "#/components/schemas/Key"}}
         - {name: prefix, in: query, schema: {type: string, maxLength: 512}}
         - {name: share, in: query, schema: {type: string, pattern: "^[0-9]+/[0-9]+$"}, description: "One of N equal shares of the entities, from `0/N`."}
@@ -205,7 +206,7 @@ paths:
           description: |
             Server-sent events. `x-events` gives the schema of each kind's `data`; an entry has no
             name, which a browser calls `message`. An event's id is the position to resume after. A
-            snapshot has one only on its last page: if the stream breaks before that, start again.
+            snapshot has one only on its last page: if the stream breaks before that, resume by `page`.
             A watch never skips. If it cannot go on, it sends an `error` and ends. With the header
             `Accept: text/event-stream`, even a refusal at the start comes in that way.
           content:
@@ -761,7 +762,7 @@ components:
         partial:
           type: boolean
           description: The last entity is larger than a page, and the next page has more of its attributes.
-        next_page: {type: [string, "null"], description: For `/v1/scan`. A watch goes on by itself.}
+        next_page: {type: [string, "null"], description: A watch needs it only if its stream breaks.}
         bookmark: {$ref: "#/components/schemas/Bookmark"}
         stamp: {$ref: "#/components/schemas/Stamp"}
     Hits:
@@ -863,6 +864,9 @@ components:
             code: {enum: [invalid, unauthenticated, forbidden, too_old, refused, unknown]}
             message: {type: string}
             retry_after_ms: {type: integer, minimum: 0}
+            in_every_send:
+              type: boolean
+              description: With `invalid`. The request itself is at fault, so no send of it has taken effect, or will.
             look_after:
               $ref: "#/components/schemas/Position"
               description: With `too_old` for an id that has a stamp. If its request ever took effect, the stream has the id after this position.

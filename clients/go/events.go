@@ -40,7 +40,7 @@ type Progress struct{ Position Position }
 // SnapshotPage is part of the state that a watch starts from.
 type SnapshotPage struct {
 	Snapshot
-	// First says to drop any earlier pages: a snapshot that is cut short starts over.
+	// First says to drop any earlier pages: a snapshot that cannot be resumed starts over.
 	First bool
 	// More says that another page follows.
 	More bool
@@ -80,6 +80,7 @@ type eventJSON struct {
 	Writes        []writeJSON
 	Entities      cells
 	More, Partial bool
+	NextPage      string `json:"next_page"`
 }
 
 // event gives nil for a later release's kind.

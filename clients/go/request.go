@@ -70,7 +70,7 @@ type call struct {
 	// lookAfter is where to look for it in the stream, once its id has been forgotten.
 	lookAfter  *Position
 	isAnswered bool
-	// wasRelayed says that its latest answer may have come through an HTTP proxy.
+	// wasRelayed says that an HTTP proxy may have run it before the send that was last answered.
 	wasRelayed bool
 }
 

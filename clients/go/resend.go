@@ -268,5 +268,11 @@ func (d *delivery) takeError(to target, status int, it *failure) {
 			return
 		}
 	}
+	if it.InEverySend {
+		d.wasRelayed = false
+		for _, part := range d.open() {
+			part.mayHaveRun = false
+		}
+	}
 	d.final = &it.Error
 }

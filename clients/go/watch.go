@@ -20,7 +20,7 @@ const (
 	watchRefusals = 2 * time.Second
 	// A healthy gateway sends something about every second.
 	watchSilence = 5 * time.Second
-	// A snapshot that is cut short starts over, so both of those then double, this often at most.
+	// A snapshot's page that is cut short is sent again, so both of those then double, this often at most.
 	snapshotDoublings = 5
 	// The most that goes in a URL. Proxies refuse one of a few times this.
 	longestBookmark = 2000
@@ -68,6 +68,8 @@ type watch struct {
 	filter   Filter
 	anchor   string
 	failover failover
+	// page is where an unfinished snapshot goes on.
+	page string
 	// failures counts the streams since the last event.
 	failures int
 	yield    func(Event, error) bool
@@ -87,10 +89,10 @@ func (w *watch) run(ctx context.Context) error {
 			return err
 		}
 	}
-	for streams := 0; ; streams++ {
+	for {
 		route, patience := w.failover.choose(w.client.routes), time.Duration(1)
 		if w.after == nil {
-			patience <<= min(streams, snapshotDoublings)
+			patience <<= min(w.failures, snapshotDoublings)
 		}
 		gateway, _ := route.current()
 		if err := w.follow(ctx, route, gateway, patience); err != nil || ctx.Err() != nil {
@@ -117,8 +119,9 @@ func (w *watch) readPresent(ctx context.Context) (present Progress, bookmark str
 
 func (w *watch) emit(event Event, bookmark string) error {
 	if position, resumes := event.ResumeAfter(); resumes {
-		w.after, w.anchor = &position, bookmark
+		w.after = &position
 	}
+	w.anchor = bookmark
 	if !w.yield(event, nil) {
 		return errStopped
 	}
@@ -140,6 +143,9 @@ func (w *watch) parameters(bookmark string, timeout time.Duration) string {
 		all.Set("after", fmt.Sprint(*w.after))
 	} else {
 		all.Set("snapshot", "true")
+	}
+	if w.page != "" {
+		all.Set("page", w.page)
 	}
 	return all.Encode()
 }
@@ -166,9 +172,14 @@ func (w *watch) follow(ctx context.Context, route *route, gateway string, patien
 	body.Reader = response.Body
 	if response.StatusCode != http.StatusOK {
 		text, _ := io.ReadAll(body)
-		return w.ifFinal(opener, answer{status: response.StatusCode, body: text}.open().Error)
+		why := answer{status: response.StatusCode, body: text}.open().Error
+		if w.page != "" && why != nil && (why.Code == ErrTooOld || why.Code == ErrInvalid) {
+			// Its position has been dropped, or this gateway cannot resume a snapshot.
+			w.page, w.anchor = "", ""
+			return nil
+		}
+		return w.ifFinal(opener, why)
 	}
-	isFirst := true
 	for name, data := range serverSentEvents(body) {
 		var it eventJSON
 		if ctx.Err() != nil || json.Unmarshal([]byte(data), &it) != nil {
@@ -182,11 +193,11 @@ func (w *watch) follow(ctx context.Context, route *route, gateway string, patien
 			w.client.bookmarks.absorb(it.Bookmark, bookmark)
 		}
 		bookmark, w.failures = it.Bookmark, 0
-		if event := it.event(name, isFirst); event != nil {
+		if event := it.event(name, w.page == ""); event != nil {
+			w.page = it.NextPage
 			if err := w.emit(event, bookmark); err != nil {
 				return err
 			}
-			isFirst = false
 		}
 	}
 	return nil

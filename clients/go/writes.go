@@ -106,7 +106,7 @@ func (d *delivery) takeResults(got answer) bool {
 		if why.isForgottenID() {
 			d.noteForgotten(it, why)
 		}
-		endsDoubt := (d.isSettling && why.isForgottenID()) || (isBookmarkGood && why.Code == ErrInvalid)
+		endsDoubt := why.InEverySend || (d.isSettling && why.isForgottenID()) || (isBookmarkGood && why.Code == ErrInvalid)
 		switch {
 		case !why.isFinal():
 			d.retryAfter = max(d.retryAfter, why.retryAfter())

@@ -6,9 +6,17 @@ An independent test of the clients lost the first answer to an invalid request. 
 ## Cause
 After a send that may have run, no error says that the request had no effect: it may be the resend's bookmark that is invalid. Nothing then ends the doubt.
 
-## Not fixed yet
-No fix has been built. Believing a second `invalid`, even for a resend with no bookmark, is not safe: a stamp or a search can be invalid at one gateway or time, and have been valid at another. A wrong "no effect" runs a request twice.
-The gateway must mark an `invalid` that follows from the request alone. That is a new field in JSON and in protobuf.
+## Fix
+Believing a second `invalid`, even for a resend with no bookmark, is not safe: a stamp or a search can be invalid at one gateway or time, and have been valid at another. A wrong "no effect" runs a request twice.
+
+So the gateway adds `in_every_send` to an `invalid` that follows from the request's content alone, and all three libraries end the doubt on that. It is left off an unknown field, which a later release may take, and off a request whose stamp is from another log, since a restore can change which attributes are transactional.
 
 ## Test
-Expected to fail: `test_an_invalid_request_whose_first_answer_was_lost_is_settled_as_invalid`, in `testing/interop/test_settling.py`.
+`test_an_invalid_request_is_settled_as_invalid`, in `testing/interop/test_scenarios.py`, and `a_request_is_invalid_in_every_send_only_if_its_stamp_is_of_this_log`, in `crates/roles/tests/gateway/stamps.rs`.
+
+## Cost
+A field in errors, in JSON and in protobuf. A release that changes a limit on writes must gate that on an edition, or gateways would disagree during its upgrade.
+
+## What is left
+A body of over 8 MiB is not read, so the gateway cannot tell that its bookmark was not what made it too large. A transaction whose values pass 2 MiB depends on the state, which a late copy may find smaller. Ending either doubt needs the log to record the id as spent, which is a new kind of entry.
+`test_a_huge_request_whose_first_answer_was_lost_is_settled_as_invalid`, in `testing/interop/test_settling.py`, is expected to fail.

@@ -6,8 +6,11 @@ An independent test of the clients read a page every 5 s behind nginx. A snapsho
 ## Cause
 The gateway fills the proxy's buffers, and the proxy seems then to time out. `/v1/watch` can resume only after a whole snapshot, so Python and Go ask for a new one. Rust pages by scans, and resumes.
 
-## Not fixed yet
-No fix has been built. Paging by `/v1/scan` in the clients covers only watches by prefix. To cover all, `/v1/watch` needs a position and a last key to resume at, and a way on once that position has expired.
+## Fix
+Each snapshot event already had a scan's `next_page`. `/v1/watch` now takes that as `page`, for any filter, and Python and Go send it with that event's bookmark. If the position has expired, or the gateway is of 0.2.0, they start over as before, and say so with `first`.
 
 ## Test
-Expected to fail: `test_a_snapshot_goes_on_where_its_stream_broke`, in `testing/interop/test_watches.py`.
+`test_a_snapshot_goes_on_where_its_stream_broke`, in `testing/interop/test_scenarios.py`.
+
+## Cost
+One more parameter. The `Watch` of gRPC, which no library uses, still starts over.

@@ -287,6 +287,20 @@ def test_a_commit_whose_repeat_fails_is_not_run_again(
     assert [*scene.history(own).values()] == [1]
 
 
+@pytest.mark.parametrize("fault", [lose_answer, doubt])
+def test_an_invalid_request_is_settled_as_invalid(scene: Scene, own: str, fault: Meddle) -> None:
+    def client(kind: str) -> Driver:
+        scripts: dict[str, Any] = {kind: Script(fault)}
+        return scene.client(scene.faulty(**scripts))
+
+    write = {"entity": own, "set": {"holder": "only a transaction may"}}
+    too_many = [{"entity": own, "set": {"n": 1}}] * 1_001
+    assert failure(lambda: client("write").write(own, holder="a")) == "invalid"
+    assert client("writes").do("write_many", writes=[write, write]) == [None, None]
+    assert failure(lambda: client("writes").do("write_many", writes=too_many)) == "invalid"
+    assert failure(lambda: client("transact").transact(["set", "", "n", 1])) == "invalid"
+
+
 def test_a_stale_stamp_is_replaced(scene: Scene, own: str) -> None:
     script = Script(lambda call: call.error("too_old", look_after=0))
     assert {scene.client(scene.faulty(write=script)).write(own, n=1): 1} == scene.history(own)
@@ -335,6 +349,25 @@ def test_a_watch_that_keeps_breaking_neither_skips_nor_repeats(scene: Scene, own
     written = sorted(settled(scene.bystander, lambda: scene.bystander.write_many(updates)))
     client = scene.client(*regions)
     assert client.do("watch", prefix=own, after=start, through=written[-1]) == written
+
+
+@pytest.mark.parametrize("obstacle", ["unavailable", "too_old", "invalid"])
+def test_a_snapshot_goes_on_where_its_stream_broke(scene: Scene, own: str, obstacle: str) -> None:
+    """Each stream ends after one event. A snapshot that cannot be resumed starts over."""
+
+    def overtake(call: Call) -> bytes:
+        scene.set(f"{own}later", n=1)
+        return call.forward()
+
+    for name in "abcdef":
+        scene.set(f"{own}a", **{name: "x" * 400_000})
+    scene.set(f"{own}b", n=1)
+    later = [overtake] if obstacle == "unavailable" else []
+    script = Script(forward, lambda call: call.error(obstacle), *later)
+    client = scene.client(scene.faulty(watch=script, scan=Script(forward, lose_answer, overtake)))
+    client.do("join", bookmark=scene.bystander.bookmark)
+    sizes = client.do("snapshot", prefix=own)
+    assert len(sizes) > 1 and sum(sizes) == 7
 
 
 def test_a_watch_opens_behind_a_proxy_after_many_calls_at_once(scene: Scene, own: str) -> None:
@@ -391,6 +424,12 @@ def test_a_stale_run_that_is_invalid_is_run_again(scene: Scene, own: str, step: 
     client, stale = scene.client(), (["expect", own, "n", None], ["overtake", own, "n", 5])
     assert failure(lambda: client.transact(*stale, step)) == "aborted"
     assert failure(lambda: client.transact(["get", own, "n"], step)) == "invalid"
+
+
+def test_so_is_one_whose_commit_an_http_proxy_passed_on(scene: Scene, own: str) -> None:
+    client = scene.client(scene.faulty(transact=lambda call: call.forward().replace(DIRECT, b"")))
+    steps = ["expect", own, "n", None], ["overtake", own, "n", 5], ["set", "", "n", 1]
+    assert failure(lambda: client.transact(*steps)) == "aborted"
 
 
 @pytest.mark.parametrize("pipelined", [False, True], ids=["turns", "chains"])

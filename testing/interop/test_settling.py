@@ -60,9 +60,9 @@ def test_a_gateway_that_is_unavailable_gives_the_connection_back_to_the_balancer
 
 
 @open_bug("invalid-request-never-settles", "it may yet take effect", Unknown)
-def test_an_invalid_request_whose_first_answer_was_lost_is_settled_as_invalid(demo, own):
+def test_a_huge_request_whose_first_answer_was_lost_is_settled_as_invalid(demo, own):
     with Proxy(demo.url("east-1"), lose_answers) as proxy, Client(proxy.address) as client:
-        prepared = client.prepare_write(update(own).set(holder="only a transaction may"))
+        prepared = client.prepare_write(update(own).set(note="x" * (9 << 20)))
         leave_in_doubt(client, prepared)
         proxy.meddle = pass_on
         with pytest.raises(Invalid):

@@ -8,9 +8,7 @@ import itertools
 import pytest
 from meridian import AsyncClient, Client, Denied, Entry, update
 
-from faulty_gateway import FaultyGateway
-from harness import eventually, settled
-from known_issues import open_bug
+from harness import eventually
 from test_privacy import secured
 
 
@@ -51,17 +49,3 @@ def test_a_client_that_only_watches_learns_its_regions_gateways(demo, own, kind)
     else:
         any(knows_all() for _ in itertools.islice(events, 45))
     assert knows_all()
-
-
-@open_bug("slow-snapshot-starts-over", "the snapshot started over")
-def test_a_snapshot_goes_on_where_its_stream_broke(demo, own):
-    """This proxy ends each stream after its first event."""
-    writer = demo.client("east")
-    for batch in range(3):
-        updates = [update(f"{own}{batch}/{n}").set(filler="x" * 200) for n in range(1_000)]
-        settled(writer, lambda updates=updates: writer.write_many(updates))
-    with FaultyGateway(demo.url("east-1")) as proxy, Client(proxy.address) as client:
-        client.join_bookmark(writer.bookmark)
-        first, second = itertools.islice(client.watch(snapshot=True, prefix=own), 2)
-    assert first.more
-    assert not second.first, "the snapshot started over"

@@ -5,9 +5,9 @@
 
 use std::time::Duration;
 
-use meridian_model::api::{At, Call, Error, Reply};
+use meridian_model::api::{At, Call, Error, PageToken, Reply};
 use meridian_model::query::KeyFilter;
-use meridian_model::{Bucket, Buckets, Key, Name, Position};
+use meridian_model::{Bookmark, Bucket, Buckets, Key, Name, Position, ScanCursor};
 
 /// The entities asked for in one call.
 pub const SCAN_PAGE: u32 = 1_000;
@@ -61,6 +61,23 @@ impl WatchCursor {
             }
         };
         Self { filter, phase }
+    }
+
+    /// Goes on with a snapshot, from a page's token. Its calls need `bookmark` as this leaves it.
+    pub fn at_page(
+        filter: KeyFilter,
+        page: PageToken,
+        bookmark: &mut Option<Bookmark>,
+    ) -> Result<Self, Error> {
+        let prefix = filter.prefix.clone();
+        let (call, _) = ScanCursor::call(prefix, SCAN_PAGE, Some(page), At::Recent, bookmark)?;
+        match call {
+            Call::Scan { at, after: Some(key), after_attribute, .. } if filter.matches(&key) => {
+                let phase = WatchPhase::Scanning { at, after: Some(key), after_attribute };
+                Ok(Self { filter, phase })
+            }
+            _ => Err(PageToken::misfit()),
+        }
     }
 
     /// Chooses the position of a snapshot that has not begun. Panics if there is none.

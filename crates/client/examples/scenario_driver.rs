@@ -91,6 +91,7 @@ async fn run(
             client.join_bookmark(&text(&order["bookmark"]).parse().map_err(Error::abort)?)?;
             Json::Null
         }
+        "snapshot" => snapshot(&client, &order).await?,
         "watch" => watch(&client, &order).await?,
         other => panic!("there is no order {other}"),
     })
@@ -98,6 +99,18 @@ async fn run(
 
 fn count_values(entities: &[(Key, EntityState)]) -> Json {
     json!(entities.iter().map(|(_, entity)| entity.cells.len()).sum::<usize>())
+}
+
+async fn snapshot(client: &Client, order: &Json) -> Result<Json, Error> {
+    let filter = KeyFilter { prefix: text(&order["prefix"]).into(), ..KeyFilter::default() };
+    let (mut watch, mut sizes) = (client.watch(filter, Start::Snapshot), Vec::new());
+    while let Event::Snapshot { entities, more, .. } = watch.next().await? {
+        sizes.push(count_values(&entities));
+        if !more {
+            break;
+        }
+    }
+    Ok(json!(sizes))
 }
 
 async fn watch(client: &Client, order: &Json) -> Result<Json, Error> {

@@ -151,7 +151,7 @@ fn allow_for_earlier_send(result: WriteResult, is_settling: bool, any_ok: bool) 
         Code::Unknown => error,
         Code::TooOld if is_settling => error,
         // Others succeeded, so the bookmark was not at fault: the write was invalid in every send.
-        Code::Invalid if any_ok => error,
+        Code::Invalid if any_ok || error.in_every_send => error,
         _ => in_doubt(&error),
     })
 }

@@ -517,6 +517,8 @@ pub struct Error {
     /// With `TooOld` for an id that has a stamp: if the request ever took effect, the stream has its
     /// id after this position.
     pub look_after: Option<Position>,
+    /// With `Invalid`: the request itself is at fault, so no send of it has taken effect, or will.
+    pub in_every_send: bool,
 }
 
 impl Error {
@@ -529,11 +531,23 @@ impl Error {
             message =
                 format!("{}...", &message[..message.floor_char_boundary(Self::MESSAGE_BYTES)]);
         }
-        Self { code, message, retry_after: None, kept: None, look_after: None }
+        Self {
+            code,
+            message,
+            retry_after: None,
+            kept: None,
+            look_after: None,
+            in_every_send: false,
+        }
     }
 
     pub fn invalid(message: impl Into<String>) -> Self {
         Self::new(Code::Invalid, message)
+    }
+
+    #[must_use]
+    pub fn in_every_send(self) -> Self {
+        Self { in_every_send: true, ..self }
     }
 
     #[must_use]

@@ -70,6 +70,16 @@ def watch(client: Client, order: Json) -> list[int]:
     return seen
 
 
+def snapshot(client: Client, order: Json) -> list[int]:
+    sizes: list[int] = []
+    for page in client.watch(snapshot=True, prefix=order["prefix"]):
+        assert isinstance(page, meridian.SnapshotPage)
+        sizes = [*([] if page.first else sizes), sum(map(len, page.entities.values()))]
+        if not page.more:
+            break
+    return sizes
+
+
 def run(client: Client, order: Json, unknown: Any) -> Any:
     match order["do"]:
         case "write":
@@ -102,6 +112,8 @@ def run(client: Client, order: Json, unknown: Any) -> Any:
             return client.bookmark
         case "join":
             return client.join_bookmark(order["bookmark"])
+        case "snapshot":
+            return snapshot(client, order)
         case "watch":
             return watch(client, order)
     raise ValueError(order)

@@ -27,7 +27,17 @@ from dataclasses import dataclass, field, replace
 from typing import Any, Self
 
 from ._core import Core, given, listed
-from ._errors import Contended, DeclinedError, Denied, Error, Invalid, Refused, TooOld, Unknown
+from ._errors import (
+    Contended,
+    DeclinedError,
+    Denied,
+    Error,
+    Invalid,
+    Refused,
+    TooOld,
+    Unknown,
+    is_in_every_send,
+)
 from ._own_writes import OwnWrites
 from ._resend import PreparedRequest, Steps
 from ._search import Where, encode_where
@@ -396,9 +406,9 @@ class BaseAttempt:
             prepared._parse = _parse_hiding_assumption
         try:
             outcome = yield from self._deliver(prepared)
-        except (Invalid, Denied):
+        except (Invalid, Denied) as error:
             # A proxy may have repeated it, and a check would take its own commit for a conflict.
-            if not prepared._is_direct:
+            if not (prepared._is_direct or is_in_every_send(error)):
                 raise
             # A pending value may be why, or a stale one.
             if own and (self._conditions or self._writes) and (yield from self._confirm()) is None:

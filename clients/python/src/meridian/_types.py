@@ -191,7 +191,7 @@ class SnapshotPage(Snapshot):
     """One page of a watch's starting snapshot. Entries after `position` follow the last."""
 
     first: bool
-    """Drop any earlier pages: a snapshot whose gateway fails starts again."""
+    """Drop any earlier pages: a snapshot that cannot be resumed starts again."""
     more: bool
     partial: bool
     """The last entity is larger than a page, and the next page has more of its attributes."""

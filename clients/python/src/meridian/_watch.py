@@ -6,7 +6,7 @@ from collections.abc import Iterator
 from typing import Any
 
 from ._core import Core, given
-from ._errors import Denied, Refused, final_error
+from ._errors import Denied, Invalid, Refused, TooOld, final_error
 from ._resend import PROBE_TIMEOUT, Answer, Steps, list_gateways, pause, read_json
 from ._session import Session
 from ._types import Change, Entry, Event, Json, Progress, SnapshotPage, parse_entities, parse_time
@@ -16,7 +16,7 @@ REFUSALS_MS = 2000
 READ_TIMEOUT = 5.0
 """The read timeout. A healthy gateway sends something about every second."""
 SNAPSHOT_DOUBLINGS = 5
-"""A snapshot that is cut short starts over, so both of those then double, this often at most."""
+"""Both of those double whenever a snapshot's page is cut short, this often at most."""
 LONGEST_BOOKMARK = 2000
 """The most that goes in a URL. Proxies refuse one of a few times this."""
 
@@ -39,14 +39,15 @@ class Cursor:
         self._filter = given(entity=entity, prefix=prefix, share=share and f"{share[0]}/{share[1]}")
         self._failover, self._failures = session.failover(), 0
         self._anchor = ""
-        self._snapshots = 0
+        self._page: str | None = None
+        """Where an unfinished snapshot goes on."""
         self._start: Progress | None = None
         """The present, until it has been reported."""
 
     @property
     def _patience(self) -> int:
         is_scanning = self._snapshot and self._after is None
-        return 1 << min(self._snapshots, SNAPSHOT_DOUBLINGS) if is_scanning else 1
+        return 1 << min(self._failures, SNAPSHOT_DOUBLINGS) if is_scanning else 1
 
     def find_present(self, client: Core[Any, Any]) -> Steps[None]:
         """Fixes the start before any stream, which may be lost before its first event."""
@@ -81,7 +82,7 @@ class Cursor:
         options = {"bookmark": self._bookmark, "timeout_ms": REFUSALS_MS * self._patience}
         return {
             "url": f"{self._gateway}/v1/watch",
-            "params": self._filter | start | options,
+            "params": self._filter | start | given(page=self._page) | options,
             "headers": self._credentials.headers,
             "timeout": READ_TIMEOUT * self._patience,
         }
@@ -101,14 +102,16 @@ class Cursor:
             final_error(described),
             self._session.credentials != self._credentials,
         )
-        if error and not (isinstance(error, Denied) and has_new_token):
+        if self._page and self._is_first and isinstance(error, TooOld | Invalid):
+            # Its position has been dropped, or this gateway cannot resume a snapshot.
+            self._page, self._anchor = None, ""
+        elif error and not (isinstance(error, Denied) and has_new_token):
             raise error
 
     def ended(self) -> float:
         """How long to wait before the next stream."""
         self._failover.failed(self._route, self._gateway, silent=False)
         self._failures += 1
-        self._snapshots += 1
         return pause(self._failures - 1)
 
     def feed(self, chunk: bytes) -> Iterator[Event]:
@@ -132,9 +135,9 @@ class Cursor:
         if kind == b"error":
             self._raise_if_final(data["error"])
             return None
-        is_first, self._is_first, self._failures = self._is_first, False, 0
-        if is_first:
+        if self._is_first:
             self._failover = self._session.failover()
+        self._is_first, self._failures = False, 0
         if data["bookmark"] != self._bookmark:
             self._session.absorb(data["bookmark"], sent=self._bookmark)
             self._bookmark = data["bookmark"]
@@ -147,6 +150,8 @@ class Cursor:
                 id = data["id"] and (data["id"]["client"], data["id"]["sequence"])
                 return Entry(position, data["origin"], id, writes, parse_time(data))
             case b"snapshot":
+                is_first = self._page is None
+                self._page, self._anchor = data["next_page"], data["bookmark"]
                 return SnapshotPage(
                     position, parse_entities(data), is_first, data["more"], data["partial"]
                 )

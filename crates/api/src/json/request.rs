@@ -345,6 +345,8 @@ body!(ImportBody { recipe: String });
 pub struct WatchQuery {
     after: Option<u64>,
     snapshot: Option<bool>,
+    /// The `next_page` of a snapshot's last event.
+    page: Option<String>,
     entity: Option<Key>,
     prefix: Option<Key>,
     share: Option<String>,
@@ -378,6 +380,16 @@ impl WatchQuery {
         let buckets = self.share.as_deref().map_or(Ok(Buckets::ALL), watch::share)?;
         let filter =
             KeyFilter { entity: self.entity, prefix: self.prefix.unwrap_or_default(), buckets };
-        Ok((WatchCursor::new(filter, start), parse_bookmark(self.bookmark)?))
+        let mut bookmark = parse_bookmark(self.bookmark)?;
+        let cursor = match self.page.map(PageToken) {
+            Some(_) if self.snapshot != Some(true) => {
+                return Err(Error::invalid("`page` needs `snapshot`"));
+            }
+            Some(page) if start == Start::Snapshot => {
+                WatchCursor::at_page(filter, page, &mut bookmark)?
+            }
+            _ => WatchCursor::new(filter, start),
+        };
+        Ok((cursor, bookmark))
     }
 }

@@ -42,6 +42,9 @@ pub fn error(error: &Error) -> Json {
     if let Some(position) = error.look_after {
         json["look_after"] = json!(position);
     }
+    if error.in_every_send {
+        json["in_every_send"] = true.into();
+    }
     json!({"error": json})
 }
 

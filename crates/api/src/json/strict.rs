@@ -19,6 +19,9 @@ const MESSAGE_CHARS: usize = 500;
 /// The limit on the items of all the arrays and objects in one body. A valid body has fewer.
 const ALL_ITEMS: usize = 2 * limits::PARTS;
 
+/// The fields that say what a write or a transaction does. A resend may change the others.
+const CONTENT: [&str; 6] = ["entity", "set", "writes", "reads", "searches", "conditions"];
+
 thread_local! {
     /// The items read so far from the current body. Serde passes no state from one level to the next.
     static ITEMS: Cell<usize> = const { Cell::new(0) };
@@ -40,7 +43,13 @@ pub(super) fn parse<'de, T: Deserialize<'de>>(body: &'de [u8]) -> Result<T, Erro
         Some(path) if path.iter().len() > 0 => format!("{path}: {error}"),
         _ => error.to_string(),
     };
-    Err(Error::invalid(message.chars().take(MESSAGE_CHARS).collect::<String>()))
+    let field = traced.as_ref().and_then(|traced| traced.path().iter().next());
+    // A later release may know more fields than this one.
+    let in_every_send = error.is_data()
+        && field.is_some_and(|field| CONTENT.contains(&&*field.to_string()))
+        && !error.to_string().starts_with("unknown ");
+    let message = String::from_iter(message.chars().take(MESSAGE_CHARS));
+    Err(Error { in_every_send, ..Error::invalid(message) })
 }
 
 /// A struct that must be written as an object. Serde would take an array of its fields too.

@@ -191,7 +191,25 @@ fn read_response(number: usize, it: &ProtoReader<'_>) -> Decoded<CallResponse> {
     Ok(CallResponse { reply, bookmark: it.get(BOOKMARK)?, stamp: it.get(STAMP_FIELD)? })
 }
 
-message!(Error { code = 1, message = 2, retry_after = 3, kept = 4, look_after = 5 });
+impl<'a> ProtoMessage<'a> for Error {
+    fn write(&self, out: &mut ProtoWriter<'_>) {
+        let Self { code, message, retry_after, kept, look_after, in_every_send } = self;
+        out.put(1, code).put(2, message).put(3, retry_after).put(4, kept).put(5, look_after);
+        out.put(6, &in_every_send.then_some(true));
+    }
+
+    fn read(it: &ProtoReader<'a>) -> Decoded<Self> {
+        Ok(Self {
+            code: it.get(1)?,
+            message: it.get(2)?,
+            retry_after: it.get(3)?,
+            kept: it.get(4)?,
+            look_after: it.get(5)?,
+            in_every_send: it.get(6)?,
+        })
+    }
+}
+
 // `Kept`.
 message!((oldest: Position = 1, newest: Position = 2));
 message!(Change { position = 1, write = 2, time = 3, origin = 4, former_origin = 5, forgotten = 6 });

@@ -123,6 +123,17 @@ fn a_stamp_that_names_a_lost_position_is_served_since_the_next_entry_will_skip_t
 }
 
 #[test]
+fn a_request_is_invalid_in_every_send_only_if_its_stamp_is_of_this_log() {
+    let mut gateway = TestGateway::new(cluster(3, 1, 1));
+    hear(&mut gateway, 1, stamp(10, 7), RegionHealth::Open);
+    for log in [LOG, Some(LogId(6))] {
+        gateway.call(with(Stamp { log, ..stamp(1, 1) }, write("", 1, Ack::Global)));
+        let error = gateway.result().unwrap().unwrap_err();
+        assert_eq!((error.code, error.in_every_send), (Code::Invalid, log == LOG));
+    }
+}
+
+#[test]
 fn too_old_never_says_to_look_in_the_stream_from_before_an_import() {
     let mut gateway = TestGateway::new(cluster(1, 1, 1));
     let imported = CertifierProgress { is_imported: true, ..progress(2, 5) };

@@ -107,6 +107,8 @@ func (d *driver) run(it order) (any, error) {
 	case "join":
 		d.JoinBookmark(it.Bookmark)
 		return nil, nil
+	case "snapshot":
+		return d.snapshot(ctx, it)
 	case "watch":
 		return d.watch(ctx, it)
 	}
@@ -155,6 +157,25 @@ func (d *driver) watch(ctx context.Context, it order) (seen []meridian.Position,
 		}
 	}
 	return seen, nil
+}
+
+func (d *driver) snapshot(ctx context.Context, it order) (sizes []int, _ error) {
+	for event, err := range d.Watch(ctx, meridian.Filter{Prefix: it.Prefix}, meridian.FromSnapshot()) {
+		if err != nil {
+			return nil, err
+		}
+		page, size := event.(meridian.SnapshotPage), 0
+		if page.First {
+			sizes = nil
+		}
+		for _, values := range page.Entities {
+			size += len(values)
+		}
+		if sizes = append(sizes, size); !page.More {
+			break
+		}
+	}
+	return sizes, nil
 }
 
 func (d *driver) transact(ctx context.Context, it order) (any, error) {
