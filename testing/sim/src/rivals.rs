@@ -24,6 +24,7 @@ const STREAM_GAP: Duration = Duration::from_millis(5);
 /// It stands in for the `holder`, which no plain write may set.
 const PLAIN: &str = "status";
 const ENTITY: &str = "trailer/1";
+const DOORS: [&str; 2] = ["left", "right"];
 const BACKOFF: Duration = Duration::from_millis(50);
 
 #[derive(Clone, Copy, Debug)]
@@ -65,6 +66,8 @@ pub enum Claim {
     OwnAttribute,
     /// Reads the whole entity, and sets an attribute that nobody has set before.
     NewAttribute,
+    /// Reads one of the trailer's doors, and sets it. Each has half of the callers.
+    OneDoor,
 }
 
 /// Returns each region's commits.
@@ -128,13 +131,13 @@ async fn compete(
     let claim = claims[region.index()];
     let (entity, name) = (Key::from(ENTITY), format!("r{region}-desk-{nth}"));
     let holder = if stream == Some(Stream::PlainWrites) { PLAIN } else { "holder" };
-    let attributes = if matches!(
-        claim,
-        Claim::Holder | Claim::HolderInChain | Claim::HolderOutOfTurn | Claim::Onlooker
-    ) {
-        Selection::only([holder])
-    } else {
-        Selection::All
+    let door = DOORS[nth % DOORS.len()];
+    let attributes = match claim {
+        Claim::Holder | Claim::HolderInChain | Claim::HolderOutOfTurn | Claim::Onlooker => {
+            Selection::only([holder])
+        }
+        Claim::OneDoor => Selection::only([door]),
+        _ => Selection::All,
     };
     let mut bookmark = None;
     let mut ask = async |call| {
@@ -168,6 +171,7 @@ async fn compete(
             | Claim::HolderOfWhole => holder.into(),
             Claim::Onlooker | Claim::OnlookerOfWhole | Claim::OwnAttribute => name.clone(),
             Claim::NewAttribute => format!("pallet-{sequence}"),
+            Claim::OneDoor => door.into(),
         };
         let reads = vec![Read { entity: entity.clone(), attributes: attributes.clone(), position }];
         let target = if claim == Claim::OnlookerOfWhole { name.as_str() } else { ENTITY };

@@ -123,3 +123,12 @@ fn readers_who_never_write_do_not_crowd_others_out_of_a_chain() {
     let stream = Some(Stream::IdleReads);
     assert_run_shares(0.1, 1, Rivals { stream, ..setup([Claim::HolderInChain; 3], None) });
 }
+
+// Known issue: starved-transactions.
+#[test]
+#[should_panic(expected = "those who read both starved")]
+fn callers_who_read_two_contended_attributes_commit_once_in_two_seconds() {
+    let commits =
+        rivals(1, setup([Claim::OneDoor, Claim::OneDoor, Claim::OnlookerOfWhole], None)).unwrap();
+    assert!(commits[2] >= 8, "those who read both starved: {commits:?}");
+}
