@@ -10,7 +10,6 @@ from meridian import update
 from playwright.sync_api import expect
 
 from harness import Cluster, eventually, settled
-from known_issues import open_bug
 
 SOME = re.compile(r"^[1-9]")
 LAST_DIGITS = re.compile(r"^…\d{3},\d{3}$")
@@ -310,7 +309,6 @@ def test_one_node_that_is_cut_off_is_not_called_its_region(demo):
         eventually("only the node is named", lambda: cut_off() == ["east-1"])
 
 
-@open_bug("healthy-with-a-link-cut", "no finding names the links")
 def test_status_warns_when_two_regions_have_no_link(demo, own):
     """Each write crosses regions, so these outlast the time in which a link is given up."""
     with demo.fault("cut_link", "east-central"), demo.client("east") as client:

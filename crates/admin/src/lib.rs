@@ -9,6 +9,7 @@ mod backup;
 mod bootstrap;
 mod configuration;
 pub mod console;
+mod cut_links;
 mod diagnosis;
 pub mod http;
 mod lost_shards;
