@@ -297,6 +297,14 @@ mod tests {
         assert_eq!(spans, [[5_000, 7_404]], "right times are refused");
     }
 
+    // Known issue: old-outage-blamed-for-a-slow-date.
+    #[test]
+    #[should_panic(expected = "right times are refused")]
+    fn a_date_that_is_briefly_slow_by_an_old_outages_length_puts_little_in_doubt() {
+        let spans = spans([100..=110, 131..=5_000, 4_981..=4_982, 5_003..=5_100]);
+        assert!(spans.iter().all(|[after, _]| *after > 4_000), "right times are refused");
+    }
+
     // Known issue: lasting-fast-date-is-not-doubted.
     #[test]
     #[should_panic(expected = "is misdated")]
