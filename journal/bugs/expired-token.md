@@ -23,3 +23,6 @@ A lone node that stops at noon, and starts a day later with its date at noon, ha
 
 A date that is behind the log's own time does show. But so does one that was ahead and has been set right across a restart, and refusing there would lock out every token, the operator's too, for as long as the lead.
 `test_nor_does_one_that_is_started_with_its_date_behind`, in `testing/interop/test_privacy.py`, is expected to fail.
+
+## A second reading
+The proof holds for a node that restarts at the date at which it stopped. A date that is behind the log's time can be noticed, so refusing by that time only costs availability. That has not been tried.

@@ -33,3 +33,6 @@ It costs a node that knows none of the running hubs a wait for a second one, or 
 
 Two such hubs of one region still spread their configuration. A node that hears most of a region's hubs hears just what it would if it alone had been put back, and must then believe them.
 Such a cluster has not been put back whole, and [the fault model](../../docs/operations/fault-model.md) says so.
+
+A second reader rejected that as a proof. The cases look alike only while every hub that the node knows is silent, and it could then wait for one, or for `--join`. So this stays open.
+Expected to fail: `two_new_hubs_are_not_believed_against_all_those_that_were_put_back`.

@@ -22,3 +22,6 @@ So a check that refused every mixed backup would refuse sound ones that span a r
 
 ## Test
 `a_check_finds_that_a_shard_with_no_checksum_was_extended_from_another_branch`, in `crates/stores/src/archive/backup/tests.rs`, joins two branches as 0.2.0 did. It is expected to fail.
+
+## A second reading
+The argument rules out only an exact check. 0.2.0 does store `is_uncounted` in a backup that began after the reshard. And `--check` and `restore` could call a backup of 0.2.0 that spans timelines unverified, until a cluster confirms it. Neither has been tried.

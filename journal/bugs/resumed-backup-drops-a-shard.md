@@ -24,3 +24,6 @@ One whose first row group has under about 50 entities still passes, or more with
 
 No check of the bytes can be exact. Let four shards become three, and the first run stop at P. The backup lacks the writes through P to the buckets between a quarter and a third. A cluster of three shards in which the transactions at those positions were rejected has a sound backup with the same rows and marks.
 A manifest does not name its buckets, and its checksum covers only its own writes. `so_is_one_of_a_few_entities` is expected to fail.
+
+## A second reading
+The argument rules out only an exact check. Three things have not been tried: sampling all of the first object, calling a trimmed backup with no `source.json` unverified, and comparing it with the live archive at the next `backup`.

@@ -15,3 +15,6 @@ A log that was founded 20 minutes ahead, was set right across a restart, and was
 
 ## Test
 `a_slow_boot_after_an_outage_puts_no_more_than_its_step_in_doubt`, in [`doubtful_times.rs`](../../crates/log/src/doubtful_times.rs). `a_slow_boot_after_an_outage_puts_no_earlier_time_in_doubt` is expected to fail.
+
+## A second reading
+The argument holds for the length of the step. The further day that is refused after a short step is a choice.

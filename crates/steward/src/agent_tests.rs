@@ -128,8 +128,7 @@ fn a_hub_that_a_lost_change_placed_does_not_spread_that_before_the_log_goes_on()
     assert_eq!(put_back.cluster.retention(), None, "it took the lost configuration");
 }
 
-#[test]
-fn hubs_that_have_moved_are_believed_together() {
+fn with_two_hubs_moved() -> Cluster {
     let (name, api, peer) = ("later".into(), "api".into(), "peer".into());
     let later = NodeConfig { name, api, peer, region: "east".into(), ..Default::default() };
     let mut moved = changed(&founded(), &[Change::Admit(later.into())]);
@@ -137,9 +136,26 @@ fn hubs_that_have_moved_are_believed_together() {
         moved = changed(&moved, &[Change::Queue { role, to, is_repair: false }]);
         moved = changed(&moved, &[role; 4].map(Change::Advance));
     }
-    let mut put_back = TestNode::new(2, &founded());
+    moved
+}
+
+#[test]
+fn hubs_that_have_moved_are_believed_together() {
+    let (moved, mut put_back) = (with_two_hubs_moved(), TestNode::new(2, &founded()));
     for (from, is_believed) in [(SPARE, false), (SPARE, false), (SPARE + 1, true)] {
         put_back.hear(from, NodeMessage::of(&moved));
         assert_eq!(put_back.cluster.version() == moved.version(), is_believed);
     }
+}
+
+// Known issue: later-configuration-spreads.
+#[test]
+#[should_panic(expected = "it took the lost configuration")]
+fn two_new_hubs_are_not_believed_against_all_those_that_were_put_back() {
+    let lost = changed(&with_two_hubs_moved(), &[SHORTEN]);
+    let mut put_back = TestNode::new(2, &founded());
+    for (from, theirs) in [(0, &founded()), (1, &founded()), (SPARE, &lost), (SPARE + 1, &lost)] {
+        put_back.hear(from, NodeMessage::of(theirs));
+    }
+    assert_eq!(put_back.cluster.retention(), None, "it took the lost configuration");
 }

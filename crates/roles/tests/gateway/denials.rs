@@ -85,6 +85,15 @@ fn a_write_that_was_denied_for_its_id_is_unknown_unless_that_was_its_only_copy()
     }
 }
 
+// Known issue: reused-id-gets-unknown.
+#[test]
+#[should_panic(expected = "left: Some(Some(Unknown))")]
+fn a_write_whose_id_was_reused_is_invalid_if_its_earlier_copy_was_deferred() {
+    let mut twice = Unanswered::write(&[1, 1]);
+    assert_eq!(twice.after(Err(DenialReason::Deferred)), None);
+    assert_eq!(twice.after(Err(IdReused)), Some(Some(Code::Invalid)));
+}
+
 #[test]
 fn a_transaction_that_was_denied_is_unknown_if_another_copy_may_fare_differently() {
     let told = |terms: &[u64], denial| {
