@@ -1,8 +1,9 @@
-// Gives one node of a demo a slow disk or a wrong clock, with no privileges. It is preloaded, and
-// obeys the file $AUDIT_SHIM/NODE, which shim.py changes while the node runs.
+// Gives one node of a demo a slow or full disk or a wrong clock, with no privileges. It is preloaded,
+// and obeys the file $AUDIT_SHIM/NODE, which shim.py changes while the node runs.
 
 #define _GNU_SOURCE
 #include <dlfcn.h>
+#include <errno.h>
 #include <fcntl.h>
 #include <linux/futex.h>
 #include <stdarg.h>
@@ -11,6 +12,7 @@
 #include <stdlib.h>
 #include <string.h>
 #include <sys/mman.h>
+#include <sys/stat.h>
 #include <sys/syscall.h>
 #include <time.h>
 #include <unistd.h>
@@ -19,9 +21,9 @@
 
 static const int64_t SECOND = 1000000000, NAP_MICROS = 2000;
 
-// In nanoseconds. The monotonic clock's lead only grows.
+// Times are in nanoseconds. The monotonic clock's lead only grows.
 struct shim {
-    int64_t sync, wall, monotonic;
+    int64_t sync, wall, monotonic, is_full;
 };
 
 static const struct shim none;
@@ -64,6 +66,22 @@ int fsync(int file) {
 int fdatasync(int file) {
     wait_for_disk();
     return REAL(fdatasync)(file);
+}
+
+// On a full disk no file gets another block, but for the node's log. `at` is -1 for the file's offset.
+static int lacks_room(int file, off_t at, size_t bytes) {
+    struct stat about;
+    if (!shim->is_full || file <= STDERR_FILENO || fstat(file, &about) || !S_ISREG(about.st_mode)) return 0;
+    if ((at < 0 ? lseek(file, 0, SEEK_CUR) : at) + (off_t)bytes <= about.st_blocks * 512) return 0;
+    return errno = ENOSPC;
+}
+
+ssize_t write(int file, const void *data, size_t bytes) {
+    return lacks_room(file, -1, bytes) ? -1 : REAL(write)(file, data, bytes);
+}
+
+ssize_t pwrite64(int file, const void *data, size_t bytes, off64_t at) {
+    return lacks_room(file, at, bytes) ? -1 : REAL(pwrite64)(file, data, bytes, at);
 }
 
 int clock_gettime(clockid_t clock, struct timespec *time) {

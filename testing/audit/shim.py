@@ -1,4 +1,4 @@
-"""Slow disks and wrong clocks for a demo's nodes, through the library in shim.c."""
+"""Slow or full disks and wrong clocks for a demo's nodes, through the library in shim.c."""
 
 import ctypes
 import mmap
@@ -10,7 +10,7 @@ NANOSECONDS = 10**9
 
 
 class Settings(ctypes.Structure):
-    _fields_ = [(name, ctypes.c_int64) for name in ("sync", "wall", "monotonic")]
+    _fields_ = [(name, ctypes.c_int64) for name in ("sync", "wall", "monotonic", "is_full")]
 
 
 class Shim:
@@ -31,6 +31,9 @@ class Shim:
     def slow_syncs(self, node, seconds):
         self.settings[node].sync = int(seconds * NANOSECONDS)
 
+    def fill_disk(self, node: str) -> None:
+        self.settings[node].is_full = 1
+
     def shift_date(self, node, seconds):
         self.settings[node].wall = int(seconds * NANOSECONDS)
 
@@ -40,4 +43,4 @@ class Shim:
 
     def heal(self):
         for settings in self.settings.values():
-            settings.sync = settings.wall = 0
+            settings.sync = settings.wall = settings.is_full = 0
