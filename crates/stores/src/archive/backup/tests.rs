@@ -446,7 +446,8 @@ fn a_check_finds_that_a_shard_with_no_checksum_was_extended_from_another_branch(
     write_backup(cluster.path(), 1, 2);
     let [to, from] = [&backup, &cluster].map(|it| Location::Folder(it.path().into()).shard(0));
     let donor = from.open_archive(&spec(0, 1)).unwrap();
-    donor.apply(FoldNumber(3), &[]).unwrap();
+    let other = FeedBatch { entries: Vec::new(), ..fold(3, Position(2_040), Buckets::ALL) };
+    donor.apply(FoldNumber(3), &[other]).unwrap();
     extend(&donor, 4..=4, Buckets::ALL);
     Arc::make_mut(&mut crate::lock(&donor.live).saved).forgotten.is_uncounted = true;
     pull(&donor, &to).unwrap();
