@@ -41,6 +41,7 @@ Triples are east / central / west, in ms. The least that physics allows a commit
 - [a-return-under-load](a-return-under-load.md): bounded catch-up, steadier leadership, and no repeated verdicts.
 - [check-of-the-right-answers](check-of-the-right-answers.md): the independent check of all that.
 - [cost-of-right-answers](cost-of-right-answers.md): what those cost together, in cores and waits.
+- [cost-of-the-second-edition](cost-of-the-second-edition.md): the same for the fixes since 0.2.0.
 
 ## Failing over, cores, and changing a cluster
 - [faster-failover](faster-failover.md): closed connections, and a timeout that follows a peer's pace.
@@ -193,6 +194,7 @@ Triples are east / central / west, in ms. The least that physics allows a commit
 - [checking-every-answer](checking-every-answer.md): the checker. *Holding the record in memory is superseded by the next.*
 - [checking-in-shares](checking-in-shares.md): checking in bounded memory, on many machines.
 - [audit](audit.md): the promises, checked from outside.
+- [drill](drill.md): operator's commands against faults, on real processes.
 - [last-check](last-check.md): the latest independent check.
 - [checks-from-outside](checks-from-outside.md): what each independent check ran and found, up to 953ad49e.
 
