@@ -199,9 +199,9 @@ fn a_waiting_write_is_told_its_own_block_however_long_ago_that_was_sealed() {
 }
 
 #[test]
-#[should_panic(expected = "a tape holds records of one type")]
 fn a_malformed_block_is_not_read_as_an_empty_one() {
-    BlockHeader::of(&[0xff]);
+    let read = std::panic::catch_unwind(|| BlockHeader::of(&[0xff]));
+    assert!(read.is_err_and(|panic| panic.is::<meridian_protocol::UnreadableRecord>()));
 }
 
 #[test]
