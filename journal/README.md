@@ -195,6 +195,7 @@ Triples are east / central / west, in ms. The least that physics allows a commit
 - [checking-in-shares](checking-in-shares.md): checking in bounded memory, on many machines.
 - [audit](audit.md): the promises, checked from outside.
 - [drill](drill.md): operator's commands against faults, on real processes.
+- [open-leads](open-leads.md): suspected bugs that have not been tried.
 - [last-check](last-check.md): the latest independent check.
 - [checks-from-outside](checks-from-outside.md): what each independent check ran and found, up to 953ad49e.
 
