@@ -3,13 +3,17 @@
 # mypy: allow-untyped-defs
 
 import asyncio
+import itertools
 import shutil
+import threading
+from concurrent.futures import ThreadPoolExecutor
 from contextlib import ExitStack
 
 import httpx
 import pytest
 from meridian import AsyncClient, Client, Invalid, Refused, TooOld, Unknown, update
 
+from faulty_gateway import FaultyGateway
 from harness import PATIENCE
 from known_issues import open_bug
 from servers import Proxy
@@ -46,6 +50,39 @@ def test_a_batch_that_is_cancelled_before_it_has_a_stamp_can_be_settled(demo, ow
     positions = asyncio.run(cancel_and_settle())
     [page] = demo.client("east").history(own, latest=True)
     assert [it.position for it in page.items] == positions
+
+
+@pytest.mark.parametrize("is_batch", [False, True])
+def test_one_settles_refusal_does_not_end_the_doubt_of_another(demo, own, is_batch):
+    sends, first_came, ran, doubted = itertools.count(), *(threading.Event() for _ in range(3))
+
+    def meddle(call):
+        """The second send runs while the first is held, if it may be sent then."""
+        nth = next(sends)
+        if nth == 0:
+            first_came.set()
+            ran.wait(1)
+            return call.error("overloaded")
+        if nth == 1:
+            call.forward()
+            ran.set()
+            doubted.wait(1)
+            return None
+        doubted.set()
+        return call.error("invalid")
+
+    with (
+        FaultyGateway(demo.url("east-1"), write=meddle, writes=meddle) as gateway,
+        Client(gateway.address, timeout=PATIENCE) as client,
+        ThreadPoolExecutor() as pool,
+    ):
+        write = update(own).set(n=1)
+        prepared = client.prepare_write_many([write]) if is_batch else client.prepare_write(write)
+        first = pool.submit(client.settle, prepared)
+        assert first_came.wait(PATIENCE)
+        second = pool.submit(client.settle, prepared)
+        assert [type(it.exception()) for it in (first, second)] == [Unknown, Unknown]
+    assert ran.is_set()
 
 
 def test_a_gateway_that_is_unavailable_gives_the_connection_back_to_the_balancer(demo, own):

@@ -118,7 +118,8 @@ class Client(Core[httpx.Client, threading.Semaphore]):
         Raises `TooOld` if its id has been forgotten. It may then have taken effect, which
         `find_in_stream` tells.
         """
-        return self._run(prepared._deliver(self._timeout))
+        with closing(prepared._deliver(self._timeout)) as steps:
+            return self._run(steps)
 
     def find_in_stream(self, prepared: PreparedRequest[Any]) -> list[int | None]:
         """Settles a request that got `TooOld`, and so can no longer run.
