@@ -15,6 +15,8 @@ use meridian_replication::VoterSet;
 const TRANSIT: Duration = Duration::from_millis(250);
 /// A date that was heard runs on for at most this long, since the clock that times it may be fast.
 const RUNS_ON: Duration = HEARTBEAT.saturating_mul(2);
+/// A hub's date stops counting once a quorum has been heard this much later. It may have been wrong.
+const OUTDATED_AFTER: Duration = Duration::from_secs(10);
 
 pub struct Calendar {
     /// Each other hub's last date, and when it came.
@@ -40,14 +42,19 @@ impl Calendar {
 
     /// `None` until a quorum has been heard.
     pub(crate) fn agreed(&self, now: Instant) -> Option<Date> {
-        let date_of = |member: usize| match self.heard.get(member) {
-            Some((_, last)) => last.map(|(date, heard)| date + (now - heard).min(RUNS_ON)),
-            None => Some(self.own),
-        };
-        let is_reached =
-            |date: &Date| self.voter_set.includes_quorum(|member| date_of(member) >= Some(*date));
-        let reached = (0..=self.heard.len()).filter_map(date_of).filter(is_reached).max()?;
+        let last = |member: usize| self.heard.get(member).map_or(Some((self.own, now)), |it| it.1);
+        let quorum_heard = self.most_of_a_quorum(|member| Some(last(member)?.1))?;
+        let reached = self.most_of_a_quorum(|member| {
+            let (date, heard) = last(member)?;
+            (heard + OUTDATED_AFTER > quorum_heard).then(|| date + (now - heard).min(RUNS_ON))
+        })?;
         Some(if (reached..=reached + TRANSIT).contains(&self.own) { self.own } else { reached })
+    }
+
+    /// The greatest value that a quorum has reached.
+    fn most_of_a_quorum<T: Ord + Copy>(&self, of: impl Fn(usize) -> Option<T>) -> Option<T> {
+        let is_reached = |it: &T| self.voter_set.includes_quorum(|member| of(member) >= Some(*it));
+        (0..=self.heard.len()).filter_map(&of).filter(is_reached).max()
     }
 }
 
@@ -98,6 +105,22 @@ mod tests {
     fn no_date_is_agreed_until_a_quorum_has_been_heard() {
         let calendar = calendar(&[[RIGHT; 3], [RIGHT, None, None], [None; 3]]);
         assert_eq!(calendar.agreed(Instant::ZERO), None);
+    }
+
+    #[test]
+    fn a_region_that_went_down_with_its_date_ahead_does_not_second_a_later_error() {
+        let mut calendar = calendar(&[[AHEAD; 3], [AHEAD; 3], [None; 3]]);
+        let later = Instant::ZERO + Duration::from_secs(60);
+        for (region, date) in [(0, AHEAD), (2, RIGHT)] {
+            for lane in (0..3).map(Lane) {
+                calendar.hear(
+                    later,
+                    Peer::Hub { region: Region(region), lane },
+                    seconds(date.unwrap()),
+                );
+            }
+        }
+        assert_eq!(calendar.agreed(later), RIGHT.map(seconds));
     }
 
     #[test]
