@@ -646,7 +646,9 @@ impl Role for StoreReplica {
                     && self.recipient.as_ref().is_some_and(lacks_sibling)
             }
         };
-        let refilled = self.refill.is_done();
+        // A copy that is stopped shows no other activity, and the log may have left it behind.
+        let is_behind_the_log = self.is_stopped() && needs_seeding;
+        let refilled = self.refill.is_done() && !is_behind_the_log;
         Status::Store(StoreStatus {
             applied,
             saved,

@@ -3,7 +3,7 @@
 use meridian_model::Index;
 use meridian_protocol::disk::TapeId;
 use meridian_protocol::status::Status;
-use meridian_protocol::{Input, Message, TapeOffer, Trouble};
+use meridian_protocol::{AdminCommand, Input, Message, TapeOffer, Trouble};
 use meridian_stores::JobClass;
 
 use crate::world::{ME, NEAR, ReplicaWorld, stripe};
@@ -102,4 +102,21 @@ fn copies_that_the_log_has_all_left_behind_say_that_they_find_no_donor() {
     world.trim();
     world.until(|world| status(world).trouble() == Some(Trouble::NoDonor));
     assert!(!status(&world).is_refilled());
+}
+
+#[test]
+fn a_stopped_copy_that_the_log_has_left_behind_is_not_refilled() {
+    for stop in [Input::LowOnDisk(true), Input::Admin(AdminCommand::Hold(true))] {
+        let mut world = ReplicaWorld::new(0, &[ME, NEAR]);
+        world.write(3);
+        world.until(|world| status(world).is_refilled());
+        world.input(ME, stop);
+        world.run_for(1_000);
+        world.write(10);
+        world.until(|world| world.status(NEAR).applied.position.0 == 13);
+        assert!(status(&world).is_refilled());
+        world.trim();
+        world.run_for(2_000);
+        assert!(!status(&world).is_refilled());
+    }
 }
