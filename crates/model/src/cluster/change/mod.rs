@@ -106,12 +106,18 @@ impl Cluster {
             return Err(ChangeError::Overtaken(last));
         }
         amendment.changes.iter().try_for_each(|change| next.apply(change))?;
+        let written = next.editions().written;
+        allow!(
+            written <= self.editions().required,
+            "edition {written} must be required by an earlier amendment"
+        );
         let is_next_reserved = self.moves().iter().any(Move::has_stopped_a_replica);
         next.config.version = Version {
             timeline: timeline.max(last.timeline),
             number: last.number.saturating_add(1 + u64::from(is_next_reserved)),
         };
-        next.check().map_err(|broken| ChangeError::Refused(broken.0))?;
+        // Every hub makes these checks of the fold that commits it, and stops if one fails.
+        Self::configured(next.config.clone()).map_err(|broken| ChangeError::Refused(broken.0))?;
         Ok(next)
     }
 

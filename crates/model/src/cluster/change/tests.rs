@@ -47,6 +47,19 @@ fn of_two_amendments_to_one_version_only_the_first_is_made() {
 }
 
 #[test]
+fn one_amendment_cannot_both_require_an_edition_and_write_it() {
+    let file = ClusterFile::compact(ClusterId(1), &["east"], 3, 1);
+    let old = Cluster::new(ClusterFile { edition: Edition(1), ..file }).unwrap();
+    let [require, write] = [Change::RequireEdition, Change::WriteEdition].map(|it| it(Edition(2)));
+    let amend = |cluster: &Cluster, changes| {
+        cluster.amend(&Amendment { expects: cluster.version(), changes }, Timeline(1))
+    };
+    assert!(amend(&old, vec![require.clone(), write.clone()]).is_err());
+    let new = amend(&amend(&old, vec![require]).unwrap(), vec![write]).unwrap();
+    assert_eq!(new.editions().written, Edition(2));
+}
+
+#[test]
 fn a_replica_runs_nowhere_while_it_drains() {
     let (mut cluster, role) = (with_spares(), hub(0, 0));
     cluster.apply(&Change::Queue { role, to: EAST_SPARE, is_repair: false }).unwrap();
