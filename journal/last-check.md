@@ -3,6 +3,23 @@
 An independent review recorded what clients sent and got back from release builds, while nodes failed under load. It checked that record against [the list of promises](../testing/audit/promise-list.md).
 **No record had a wrong answer or a lost ack. Promise 19's bound was missed in three runs on starved cores.** Reading found [one more fault of safety](#by-reading), which is fixed.
 
+## By promise
+
+The record had 1.5 million calls, and 3 million of the benchmark's answers, through about 450 faults.
+
+| promises | result |
+|---|---|
+| 1-18 | Held, with full and bad disks, skewed snapshots, narrow links and emulated power loss, and through gRPC, the three libraries, PostgreSQL and S3. |
+| 19 | **Broken** on starved cores: three runs of 4e6a38e6 had stalls of up to 5.3 s, where 3.6 are allowed. It held in every run of the two commits above, at lower loads. No region needed an operator without cause. The simulator breaks it in [several known cases](../docs/known-issues.md). |
+| 20 | Held at a light load, beside paused stores and full disks. Not checked beyond that. |
+| 21 | Held for a crowd on one attribute, and for a burst of three times the load. Not checked with short timeouts, where it is known to be missed. |
+| 22 | Held, with old and empty disks, wrong dates, and clocks that leap or race. |
+| 23 | Held for bad input and a full quota. The bound of a second under a flood was not checked, and is known to be missed. |
+| 24 | Held for machines, reshards, indexes and a rolling upgrade, but for one of those three runs, which was an upgrade. |
+| 25, 26 | Held, with faults while indexes were built and backups were made and restored. |
+| 27, 28 | Held under load, with one region's dates wrong. |
+| 29 | Held for the released version's recorded folders and Python client, with no load; and for PostgreSQL's new key, under load and faults. |
+
 ## The whole check, on 6e1b48ee
 
 It ran about five clusters at a time on 24 cores, at a load of up to 145. Every part passed. The last column gives the worst stall where progress was owed, and the bound if that was not 3.6 s.

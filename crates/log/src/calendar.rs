@@ -123,6 +123,15 @@ mod tests {
         assert_eq!(calendar.agreed(later), RIGHT.map(seconds));
     }
 
+    // Known issue: leaders-clock-leads-a-little.
+    #[test]
+    #[should_panic(expected = "the time is ahead")]
+    fn a_leader_whose_date_is_a_little_ahead_is_outvoted() {
+        let mut calendar = calendar(&[[RIGHT; 3]; 3]);
+        calendar.own = calendar.own + TRANSIT;
+        assert_eq!(calendar.agreed(Instant::ZERO), RIGHT.map(seconds), "the time is ahead");
+    }
+
     #[test]
     fn a_racing_clock_does_not_run_the_other_hubs_dates_on() {
         let later = Instant::ZERO + Duration::from_secs(8_000);

@@ -2,7 +2,7 @@
 
 use std::collections::BTreeSet;
 
-use meridian_model::api::{At, Call, Code, Reply};
+use meridian_model::api::{At, Call, Code, PageToken, Reply};
 use meridian_model::cluster::{Change, RoleName, SetPlan};
 use meridian_model::query::{EntityState, KeyFilter, Ordinal, QueryAnswer, QueryError, Search};
 use meridian_model::{Attributes, Cluster, LogTime, Position, StoreKind};
@@ -61,14 +61,17 @@ fn a_read_whose_shard_goes_is_asked_of_the_new_one() {
     assert_eq!(switch.gateway.ended(), [(1, None)]);
 }
 
-#[test]
-fn a_later_page_comes_from_the_first_pages_index_or_is_too_old() {
-    let mut switch = Switch::of(StoreKind::Index);
+fn search_page(page: Option<PageToken>) -> Call {
     let search = Search { text: "fish".into(), ..Search::default() };
-    let call = |page| Call::Search { search: search.clone(), limit: 1, page, at: At::Recent };
+    Call::Search { search, limit: 1, page, at: At::Recent }
+}
+
+/// Two pages have come from the old index, and a third has been asked for since that went.
+fn listing_that_outlasts_its_index() -> Switch {
+    let mut switch = Switch::of(StoreKind::Index);
     let mut page = None;
     for _ in 0..2 {
-        switch.gateway.call(call(page));
+        switch.gateway.call(search_page(page));
         let hits = QueryAnswer::Hits { hits: vec![(Ordinal(0), "a".into())], more: true };
         let asked = switch.asked_of("index/0");
         switch.gateway.answer(&asked, 30, Ok(hits));
@@ -77,10 +80,24 @@ fn a_later_page_comes_from_the_first_pages_index_or_is_too_old() {
         page = next_page;
         switch.advance();
     }
-    switch.gateway.call(call(page));
+    switch.gateway.call(search_page(page));
+    switch
+}
+
+#[test]
+fn a_later_page_comes_from_the_first_pages_index_or_is_too_old() {
+    let mut switch = listing_that_outlasts_its_index();
     assert_eq!(switch.gateway.ended(), [(3, Some(Code::TooOld))]);
-    switch.gateway.call(call(None));
+    switch.gateway.call(search_page(None));
     switch.asked_of("index/1");
+}
+
+// Known issue: replaced-index-names-no-range.
+#[test]
+#[should_panic(expected = "it names no range")]
+fn a_page_of_a_replaced_index_is_told_what_is_kept() {
+    let error = listing_that_outlasts_its_index().gateway.result().unwrap().unwrap_err();
+    assert!(error.kept.is_some(), "it names no range");
 }
 
 #[test]
