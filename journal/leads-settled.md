@@ -2,6 +2,86 @@
 
 Each of these could have lost data, given a wrong answer or stopped progress. [Others are still open](open-leads.md).
 
+## From the first reports on 0.2.0
+
+Only those that could lose data or give a wrong answer. "By reading" means that nothing was run.
+
+| lead | verdict | evidence |
+|---|---|---|
+| Two settles of one Python request share their doubt. | Reproduced, and fixed. | [two-settles-erase-a-doubt](bugs/two-settles-erase-a-doubt.md) |
+| The calendar keeps a dead region's date. | Reproduced, and fixed. | [dead-region-seconds-a-wrong-date](bugs/dead-region-seconds-a-wrong-date.md) |
+| A full or held store stays ready behind the log. | Reproduced, and fixed. | [stopped-copy-stays-ready](bugs/stopped-copy-stays-ready.md) |
+| One amendment skips an edition's barrier; the leader checks less than its voters. | The first was reproduced. Both are fixed. | [amendment-skips-an-editions-barrier](bugs/amendment-skips-an-editions-barrier.md) |
+| `verify` blames the sound one of two copies. | Reproduced, and fixed. | [verify-blames-the-sound-copy](bugs/verify-blames-the-sound-copy.md) |
+| Two restores at once interleave. | Reproduced, and fixed. | [two-restores-interleave](bugs/two-restores-interleave.md) |
+| An empty backup is outrun in silence. | Reproduced, and fixed. | [outrun-empty-backup-says-nothing](bugs/outrun-empty-backup-says-nothing.md) |
+| A reshard brings history back; a trim lowers its floor. | The first was reproduced. Both are fixed. | [reshard-brings-history-back](bugs/reshard-brings-history-back.md) |
+| Fresh stamps are too old after a restart. | Reproduced. | [stamps-are-stale-after-a-restart](bugs/stamps-are-stale-after-a-restart.md) |
+| A message from a lost branch comes late. | Reproduced, and fixed. | [late-lost-branch-displaces-new-acks](bugs/late-lost-branch-displaces-new-acks.md) |
+| An emptied node serves by a stale configuration, or is ready while a replica drains. | Reproduced, and fixed. | [ready-before-it-knows-its-roles](bugs/ready-before-it-knows-its-roles.md), [paused-gateway-searches-old-index](bugs/paused-gateway-searches-old-index.md) |
+| `restore` ignores the edition. | Reproduced, and fixed. | [restore-ignores-editions](bugs/restore-ignores-editions.md) |
+| An import resumes in a cluster that has gone back. | Reproduced, and fixed. | [import-restarts-after-restore](bugs/import-restarts-after-restore.md) |
+| `--ignore` misses a mixed attribute of an export. | Reproduced, and fixed. | [ignore-keeps-part-of-a-mixed-attribute](bugs/ignore-keeps-part-of-a-mixed-attribute.md) |
+| `init` or `node add` puts a shard's copies in one zone. | Reproduced for `node add`, and fixed. `status` names such shards. | [node-add-gathers-copies-in-one-zone](bugs/node-add-gathers-copies-in-one-zone.md) |
+| A reused id gets `unknown`. | Reproduced. | [reused-id-gets-unknown](bugs/reused-id-gets-unknown.md) |
+| A read over an hour old meets a dropped tombstone. | Reproduced: `expired`, and no wrong commit. | [old-read-of-a-removed-value-expires](bugs/old-read-of-a-removed-value-expires.md) |
+| A JSON array, pandas' default JSON, a repeated key of a map or an object, two unnamed columns, a bad row's say in the types. | Each gets a message now. | Run on the command line. |
+| A two-level Parquet list. | It imports as one list. | `a_two_level_parquet_list_is_one_list` |
+| A 32-bit 12.3 becomes 12.300000190734863. | Ruled out: that is its exact value. | Run on the command line. |
+| `find_in_stream` asks the wrong region behind a proxy that drops `meridian-region`. | Ruled out, by reading. A region calls an id too old only once the batch that ruled it out is merged, so every region's `latest` has the write. | [too-old-write-runs-after-rebuild](bugs/too-old-write-runs-after-rebuild.md) |
+| A move compares its new copy with itself, or with a silent one. | Ruled out, by reading. That comparison is only about lag. The new copy must also be refilled, which is what protects the data. | `has_joined`, in `crates/steward/src/moves.rs` |
+| A copy of a node's folder takes the original's archive on S3. | No wrong answer: when it was seen, the original stopped as diverged. | |
+| `ωδη` does not find `ᾠδή`, nor `oahu` `ʻOahu`. | Ruled out. Unicode folds the subscript to an iota, and counts the ʻokina as a letter. | |
+| `jsonb` shows `1e+16` as `10000000000000000`, and `-0.0` as `0.0`. | Ruled out: they are equal numbers. | |
+| A resend has a newer stamp, after a rebuild. | A limit. | [The proof](limits-of-a-rollback.md#a-caller-changes-the-stamp-of-a-resend) |
+
+## The caveats in the documents of 0.2.0
+
+| | caveat | today |
+|---|---|---|
+| 1 | A resumed import overwrites newer values. | Fixed: [resumed-import-overwrites](bugs/resumed-import-overwrites.md). |
+| 2 | A proxy's retry runs a request twice. | Fixed: [proxy-retry-runs-twice](bugs/proxy-retry-runs-twice.md). |
+| 3 | Two old or empty disks in a group. | A limit. The group waits, and a rebuild keeps every `global` ack. |
+| 4 | A machine is resumed from its memory. | A limit, if its clocks show no sign. |
+| 5 | An undeclared restore forks the log. | Fixed for a flag that was left in: [moved-vouches-for-a-backup](bugs/moved-vouches-for-a-backup.md). A region is compared with the others, flag or no flag. [One case](bugs/restored-region-forks-log.md) still needs it. |
+| 6 | `vouch` and clones lose acks. | A true word is fixed: [true-vouch-then-old-disk](bugs/true-vouch-then-old-disk.md). A false one is a limit. For clones, see [clone-beside-a-dead-replica](bugs/clone-beside-a-dead-replica.md). |
+| 7 | A shard with no copy is not rebuilt. | Fixed for the stream: [lost-stream-is-not-rebuilt](bugs/lost-stream-is-not-rebuilt.md). An archive's last copy is a limit. |
+| 8 | After a restore, resends run again and lost positions answer. | See [resend-runs-again-after-restore](bugs/resend-runs-again-after-restore.md) and [lost-position-answers-again](bugs/lost-position-answers-again.md). Wrong dates are [a limit](limits-of-a-rollback.md). |
+| 9 | An unknown outcome ages out; a call with no id or bookmark. | As promises 4, 8 and 9 say. The archive's `id` column outlasts the stream. |
+| 10 | A read on the client is outside the transaction. | Still so, and documented. The transaction claims nothing about a read that it did not make. |
+| 11 | A narrow token's search misses entities. | Fixed: [narrow-token-exceeds-capacity](bugs/narrow-token-exceeds-capacity.md). |
+| 12 | A pending value may never commit. | As promise 3 says: it is listed apart, and only to a caller who asks. |
+| 13 | `import` changes `1.10`, rounds numbers and cuts `INT96`. | `INT96` is fixed: [imported-timestamps-sort-wrongly](bugs/imported-timestamps-sort-wrongly.md). `1.10` and a JSON float are equal numbers, and `--text` keeps the former's spelling. |
+| 14 | A CJK search hits text that has the pairs but not the phrase. | Still so. It is how the API defines such a search, in every store. |
+| 15 | A glob of the archive's files shows duplicates. | Still so. The documented view goes by the manifest, and has none. |
+| 16 | An attribute listed with spaces is unprotected. | Still so in a cluster founded before 0.2.0, whose verdicts cannot change. It warns at each start. |
+| 17 | An unmerged `regional` ack is lost. | A limit. That ack is opt-in. |
+| 18 | SQL shows lost writes, mixed branches or missing rows. | The mixing is fixed: [sql-mixes-two-branches](bugs/sql-mixes-two-branches.md). The others are limits. |
+| 19 | A fast clock deletes history. | Fixed: [clock-deletes-history](bugs/clock-deletes-history.md). |
+| 20 | A backup misses that the cluster was put back. | Fixed: [backup-misses-a-rollback](bugs/backup-misses-a-rollback.md). |
+| 21 | One bucket makes three copies one. | Still so, and documented. Losing that bucket destroys every copy, which is a limit. |
+
+## Where those documents contradicted each other
+
+| | about | resolved by |
+|---|---|---|
+| 1 | acks | The text. The default ack has no exception; `regional` is opt-in. |
+| 2 | old disks | The text. The promises hold under the fault model, which gives the number. |
+| 3 | restarts | The text. The fault model and the README name the wait. |
+| 4 | waiting for a store | The text. The runbook says when writers are slowed. |
+| 5 | clocks | The system: no clock deletes history. What is left is in the known issues. |
+| 6 | at most once | The system, for proxies and restores. |
+| 7 | skipped positions | The system: a restore keeps the gaps. |
+| 8 | the stream forgets | The text. Promise 27 says so. |
+| 9 | Go's errors | The text. |
+| 10 | old scans | The text. The archive answers them. |
+| 11 | disks' snapshots | The text. They are survived, and a rebuild is better. |
+| 12 | rolling | The text. Machines are replaced one at a time; a restart keeps its disk. |
+| 13 | the cluster file | The system: `node add --postgres`. |
+| 14 | hot attributes | The text. The runbook names chains. |
+| 15 | promises 19, 21 and 23 | The promises stand, and each miss is a known issue. |
+| 16 | smaller things | The text. |
+
 ## From independent tests of the fixes
 
 | lead | verdict | evidence |
