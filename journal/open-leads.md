@@ -19,3 +19,9 @@ Independent tests of the fixes left these. Each comes from reading the code, unl
 - Seen once: `index add` had not ended after 75 s, while a region was cut off from its peers but not from the command.
 - Seen once, on a crowded machine: a stall of 36 s after two regions of five restarted.
 - A role's folder that cannot be renamed may make `node remove` wait in silence. A spare that is later given a share gets no gateway.
+
+## From the first reports on 0.2.0
+- Verdicts beside a conflict window that is bounded by weight, across a hub's restart; screens that trimmed early, and then a blackout; searches in transactions through restored regions and moved hubs.
+- A copy in PostgreSQL keeps its spool beside its folder. If the cluster is put back while that holds a whole checkpoint, SQL could show the lost branch until the stripe disputes it. Nor does a move delete the spool.
+- Each retry of a store's move takes one of its shard's 256 numbers in that region. Once they are used up, the move waits in silence.
+- A restore stages on one copy only. If that dies for good while it seeds the others, the command may wait for ever.
