@@ -26,13 +26,29 @@ Its node had no hub when the snapshots were taken, so it is easily left out, and
 A node now believes one sender only if its own configuration gives that a hub too, or is moving one there. Otherwise most hubs of the sender's region must send the same version.
 Believing only the hubs that it knows would strand it once those have moved. An emptied hub gets no exception, since the others would then believe that.
 
-`a_hub_that_a_lost_change_placed_does_not_spread_that_before_the_log_goes_on` and `hubs_that_have_moved_are_believed_together` hold the rule.
-It costs a node that knows none of the running hubs a wait for a second one, or a start with `--join`.
+`a_hub_that_a_lost_change_placed_does_not_spread_that_before_the_log_goes_on` and `hubs_that_have_moved_are_believed_together_once_a_former_one_agrees` hold the rule.
+
+## Two such hubs
+
+Two new hubs of one region still spread their configuration, though every node that had been put back was running. A second reader of this file noted that a node could ask those.
+On real processes, after two of three machines had been removed, all three that were put back took the lost retention. None does now.
+
+A node that hears only new hubs asks every hub's node that it knows of. It believes most of a region's new hubs once:
+
+- a node that it knows as a hub's has sent the same version; or
+- that version has *removed* all the others that it knows as hubs of that region, and each has left its question unanswered for 10 s.
+
+Tests: `two_new_hubs_are_not_believed_against_all_those_that_were_put_back`, and the two after it.
+
+It costs only a node that finds the later configuration on no hub's node that it knows, in any region. That waits 10 s. If one of those is dead and has not been removed, it waits for `node remove`.
 
 ## What is left
 
-Two such hubs of one region still spread their configuration. A node that hears most of a region's hubs hears just what it would if it alone had been put back, and must then believe them.
-Such a cluster has not been put back whole, and [the fault model](../../docs/operations/fault-model.md) says so.
+The lost changes removed those machines, and one node is put back and started over 10 s before any of them. It hears just what it would if it alone had an old disk, and they were gone for good.
+Expected to fail: `new_hubs_are_not_believed_while_the_machines_that_they_replaced_have_yet_to_be_put_back`.
 
-A second reader rejected that as a proof. The cases look alike only while every hub that the node knows is silent, and it could then wait for one, or for `--join`. So this stays open.
-Expected to fail: `two_new_hubs_are_not_believed_against_all_those_that_were_put_back`.
+| option | why not |
+|---|---|
+| Wait for a known hub, or for an operator, however long. | It closes this, which is outside the fault model, and breaks promises 19 and 22 inside it. A region that was away while another's machines were replaced would never rejoin that one while the third is down: `a_region_that_was_away_learns_the_configuration_from_nodes_that_it_never_knew`. Nor would an emptied node of a region whose other two machines are new. |
+| Let any known hub with an older version object. | The same region's own hubs would. |
+| Always ask the seed of `--join`. | The flag stays in service files, and the seed may be a node that was not put back. |

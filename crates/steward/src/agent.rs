@@ -205,6 +205,7 @@ impl Agent {
         if theirs.is_some_and(|theirs| theirs < cluster.version()) {
             effects.push(AgentEffect::Send(from, NodeMessage::of(cluster)));
         }
+        self.witnesses.note_sign_of_life(from);
         match message {
             _ if cluster.membership(from) == Membership::Removed => {}
             NodeMessage::Has(theirs) if theirs > cluster.version() => {
@@ -215,13 +216,15 @@ impl Agent {
                 let Ok(theirs) = Cluster::configured(*theirs) else { return };
                 let log = own.roles.iter().find_map(|hub| hub.logged.filter(|_| hub.is_registered));
                 let sender = (from != self.me).then_some(from);
-                match News::judge(cluster, (sender, theirs), log, &mut self.witnesses) {
+                let (me, witnesses) = (self.me, &mut self.witnesses);
+                match News::judge(now, (me, cluster), (sender, theirs), log, witnesses) {
                     News::Adopt(it) => effects.push(AgentEffect::Adopt(it.into())),
                     News::Lost => {
                         let again = Amendment { expects: cluster.version(), changes: Vec::new() };
                         let send = |to| AgentEffect::Send(to, NodeMessage::Amend(again.clone()));
                         effects.extend(Self::deciders(cluster).map(send));
                     }
+                    News::Doubtful(version) => self.ask_known_hubs(now, cluster, version, effects),
                     News::None => {}
                 }
             }
@@ -250,6 +253,21 @@ impl Agent {
                 effects.insert(0, AgentEffect::Discard(role));
             }
             NodeMessage::Report { .. } | NodeMessage::Save(..) | NodeMessage::Discard(..) => {}
+        }
+    }
+
+    /// A node answers only a version that differs from its own, so each is sent both.
+    fn ask_known_hubs(
+        &mut self,
+        now: Instant,
+        cluster: &Cluster,
+        doubtful: Version,
+        effects: &mut Vec<AgentEffect>,
+    ) {
+        for node in Self::deciders(cluster).filter(|node| *node != self.me) {
+            self.witnesses.note_question(now, node);
+            let ask = |version| AgentEffect::Send(node, NodeMessage::Has(version));
+            effects.extend([cluster.version(), doubtful].map(ask));
         }
     }
 

@@ -1,10 +1,13 @@
 //! Which configurations an agent takes up, and when it holds its own to be the log's.
 
+use std::time::Duration;
+
 use meridian_model::cluster::{Amendment, Change, ClusterFile, NodeConfig};
 use meridian_model::{Cluster, ClusterId, Date, Instant, Lane, LogTime, Peer, Region, Timeline};
 use meridian_protocol::BootId;
 use meridian_protocol::status::LoggedConfiguration;
 
+use crate::news::TIME_TO_OBJECT;
 use crate::tests::running;
 use crate::{
     Agent, AgentEffect, Attestation, NodeMessage, NodeReport, REPAIR_AFTER, RoleReport, recall,
@@ -38,18 +41,19 @@ struct TestNode {
     agent: Agent,
     cluster: Cluster,
     roles: Vec<RoleReport>,
+    now: Instant,
 }
 
 impl TestNode {
     fn new(me: usize, cluster: &Cluster) -> Self {
         let agent = Agent::new(me, BootId(1), REPAIR_AFTER, Instant::ZERO);
-        Self { agent, cluster: cluster.clone(), roles: Vec::new() }
+        Self { agent, cluster: cluster.clone(), roles: Vec::new(), now: Instant::ZERO }
     }
 
     fn hear(&mut self, from: usize, message: NodeMessage) -> Vec<AgentEffect> {
         let own = NodeReport { roles: self.roles.clone(), ..NodeReport::default() };
         let mut effects = Vec::new();
-        self.agent.step(Instant::ZERO, (&self.cluster, own), vec![(from, message)], &mut effects);
+        self.agent.step(self.now, (&self.cluster, own), vec![(from, message)], &mut effects);
         for effect in &effects {
             if let AgentEffect::Adopt(cluster) = effect {
                 self.cluster = Cluster::clone(cluster);
@@ -140,22 +144,73 @@ fn with_two_hubs_moved() -> Cluster {
 }
 
 #[test]
-fn hubs_that_have_moved_are_believed_together() {
-    let (moved, mut put_back) = (with_two_hubs_moved(), TestNode::new(2, &founded()));
-    for (from, is_believed) in [(SPARE, false), (SPARE, false), (SPARE + 1, true)] {
-        put_back.hear(from, NodeMessage::of(&moved));
-        assert_eq!(put_back.cluster.version() == moved.version(), is_believed);
+fn hubs_that_have_moved_are_believed_together_once_a_former_one_agrees() {
+    let (moved, mut stale) = (with_two_hubs_moved(), TestNode::new(2, &founded()));
+    let question = NodeMessage::Has(founded().version());
+    let is_question = |it: &AgentEffect| matches!(it, AgentEffect::Send(0, it) if *it == question);
+    assert!(stale.hear(SPARE, NodeMessage::of(&moved)).iter().any(is_question));
+    for (from, is_believed) in [(0, false), (SPARE, false), (SPARE + 1, true)] {
+        stale.hear(from, NodeMessage::of(&moved));
+        assert_eq!(stale.cluster.version() == moved.version(), is_believed);
     }
 }
 
-// Known issue: later-configuration-spreads.
 #[test]
-#[should_panic(expected = "it took the lost configuration")]
 fn two_new_hubs_are_not_believed_against_all_those_that_were_put_back() {
     let lost = changed(&with_two_hubs_moved(), &[SHORTEN]);
     let mut put_back = TestNode::new(2, &founded());
     for (from, theirs) in [(0, &founded()), (1, &founded()), (SPARE, &lost), (SPARE + 1, &lost)] {
         put_back.hear(from, NodeMessage::of(theirs));
     }
+    assert_eq!(put_back.cluster.retention(), None, "it took the lost configuration");
+}
+
+/// A second later, both new hubs send it again.
+fn hear_the_new_hubs(node: &mut TestNode, theirs: &Cluster) {
+    node.now = node.now + Duration::from_secs(1);
+    [SPARE, SPARE + 1].into_iter().for_each(|from| _ = node.hear(from, NodeMessage::of(theirs)));
+}
+
+#[test]
+fn two_new_hubs_are_not_believed_while_the_former_ones_have_yet_to_start() {
+    let lost = changed(&with_two_hubs_moved(), &[SHORTEN]);
+    let mut put_back = TestNode::new(2, &founded());
+    (0..3600).for_each(|_| hear_the_new_hubs(&mut put_back, &lost));
+    assert_eq!(put_back.cluster.retention(), None, "it took the lost configuration");
+}
+
+fn with_two_machines_replaced() -> Cluster {
+    let mut replaced = changed(&with_two_hubs_moved(), &[SHORTEN]);
+    for (old, to) in [(0, SPARE), (1, SPARE + 1)] {
+        for role in Vec::from_iter(replaced.hosted_by(old)) {
+            replaced = changed(&replaced, &[Change::Queue { role, to, is_repair: false }]);
+            while replaced.move_of(role).is_some() {
+                replaced = changed(&replaced, &[Change::Advance(role)]);
+            }
+        }
+        replaced = changed(&replaced, &[Change::Dismiss(old), Change::Remove(old)]);
+    }
+    replaced
+}
+
+#[test]
+fn new_hubs_are_believed_alone_only_once_the_removed_ones_have_left_a_question_unanswered() {
+    let (replaced, mut stale) = (with_two_machines_replaced(), TestNode::new(2, &founded()));
+    for _ in 0..60 {
+        hear_the_new_hubs(&mut stale, &replaced);
+        stale.hear(0, NodeMessage::Has(founded().version()));
+    }
+    (0..TIME_TO_OBJECT.as_secs()).for_each(|_| hear_the_new_hubs(&mut stale, &replaced));
+    assert_eq!(stale.cluster.retention(), None, "it took the lost configuration");
+    hear_the_new_hubs(&mut stale, &replaced);
+    assert_eq!(stale.cluster.version(), replaced.version());
+}
+
+// Known issue: later-configuration-spreads. It hears just what the stale node above ends by hearing.
+#[test]
+#[should_panic(expected = "it took the lost configuration")]
+fn new_hubs_are_not_believed_while_the_machines_that_they_replaced_have_yet_to_be_put_back() {
+    let (lost, mut put_back) = (with_two_machines_replaced(), TestNode::new(2, &founded()));
+    (0..60).for_each(|_| hear_the_new_hubs(&mut put_back, &lost));
     assert_eq!(put_back.cluster.retention(), None, "it took the lost configuration");
 }

@@ -4,34 +4,44 @@
 //! not still has the changes that the log has lost, and must not bring them back.
 
 use std::collections::BTreeMap;
+use std::time::Duration;
 
-use meridian_model::cluster::{RoleName, Version};
-use meridian_model::{Cluster, Peer};
+use meridian_model::cluster::{Membership, RoleName, Version};
+use meridian_model::{Cluster, Instant, Peer, Region};
 use meridian_protocol::status::LoggedConfiguration;
 
-use crate::recall;
+use crate::{Agent, recall};
+
+/// How long a node that is said to have been removed has, to show that it runs. It covers a dial and a
+/// round trip at the greatest distance.
+pub(crate) const TIME_TO_OBJECT: Duration = Duration::from_secs(10);
 
 #[derive(Debug)]
 pub(crate) enum News {
     Adopt(Box<Cluster>),
     /// It outranks the log's, which must be committed again in the present timeline.
     Lost,
+    /// Only hubs that this node does not know of have sent this version, so it must ask the others.
+    Doubtful(Version),
     None,
 }
 
 impl News {
     /// `sender` is `None` for the node itself, and `log` unless it has a registered hub.
     pub(crate) fn judge(
-        own: &Cluster,
+        now: Instant,
+        (me, own): (usize, &Cluster),
         (sender, theirs): (Option<usize>, Cluster),
         log: Option<LoggedConfiguration>,
         witnesses: &mut Witnesses,
     ) -> Self {
         let version = theirs.version();
-        let is_from_a_hub = sender.is_none_or(|sender| witnesses.hear(own, (sender, &theirs)));
-        let adopted = if theirs.config_hash() != own.config_hash() {
-            None
-        } else if version <= own.version() {
+        if theirs.config_hash() != own.config_hash() {
+            return Self::None;
+        }
+        let is_from_a_hub =
+            sender.is_none_or(|sender| witnesses.hear(now, (me, own), (sender, &theirs)));
+        let adopted = if version <= own.version() {
             recall::redone(own.version(), &theirs).filter(|_| is_from_a_hub)
         } else if let Some(redone) = recall::redone(version, own) {
             Some(redone)
@@ -39,6 +49,8 @@ impl News {
             Some(theirs)
         } else if log.is_some_and(|log| is_lost(version, log)) {
             return Self::Lost;
+        } else if !is_from_a_hub && sender.is_some_and(|it| is_new_hub(own, (it, &theirs))) {
+            return Self::Doubtful(version);
         } else {
             is_from_a_hub.then_some(theirs)
         };
@@ -46,25 +58,62 @@ impl News {
     }
 }
 
-/// The last version that each hub's node has sent.
+/// What the other nodes have shown this boot.
 #[derive(Debug, Default)]
-pub(crate) struct Witnesses(BTreeMap<usize, Version>);
+pub(crate) struct Witnesses {
+    /// The last configuration that each has sent.
+    versions: BTreeMap<usize, Version>,
+    /// When each was first asked about a [doubtful](News::Doubtful) one, if it has been silent since.
+    asked: BTreeMap<usize, Instant>,
+}
 
 impl Witnesses {
+    pub(crate) fn note_question(&mut self, now: Instant, node: usize) {
+        self.asked.entry(node).or_insert(now);
+    }
+
+    /// Call it for each message.
+    pub(crate) fn note_sign_of_life(&mut self, node: usize) {
+        self.asked.remove(&node);
+    }
+
     /// Whether the sender's word will do. If only `theirs` gives it a hub, a lost change may have done so,
     /// and the operator had no cause to put it back. Most of its region's hubs must then say the same.
-    fn hear(&mut self, own: &Cluster, (sender, theirs): (usize, &Cluster)) -> bool {
-        let is_hub = |role: &Peer| matches!(role, Peer::Hub { .. });
-        let hub_in =
-            |it: &Cluster| it.peers().filter(is_hub).find(|hub| it.host(*hub) == Some(sender));
-        let Some(hub) = hub_in(theirs) else { return false };
-        self.0.insert(sender, theirs.version());
-        let hosts = theirs.holders(hub.region(), RoleName::Hub).filter_map(|it| theirs.host(it));
-        let agreeing = hosts.filter(|host| self.0.get(host) == Some(&theirs.version()));
-        hub_in(own).is_some()
-            || own.eventual_roles(sender).any(|role| is_hub(&role))
-            || 2 * agreeing.count() > theirs.lanes().len()
+    /// So must a node that would have been put back, unless all those of that region are gone.
+    fn hear(
+        &mut self,
+        now: Instant,
+        (me, own): (usize, &Cluster),
+        (sender, theirs): (usize, &Cluster),
+    ) -> bool {
+        self.versions.insert(sender, theirs.version());
+        let Some(hub) = hub_on(theirs, sender) else { return false };
+        let agrees = |node: &usize| self.versions.get(node) == Some(&theirs.version());
+        let is_gone = |node: usize| {
+            node < theirs.nodes().len()
+                && theirs.membership(node) == Membership::Removed
+                && self.asked.get(&node).is_some_and(|asked| now - *asked >= TIME_TO_OBJECT)
+        };
+        let is_borne_out = Agent::deciders(own).any(|node| agrees(&node))
+            || hosts_of_hubs(own, hub.region()).filter(|node| *node != me).all(is_gone);
+        let agreeing = hosts_of_hubs(theirs, hub.region()).filter(agrees).count();
+        !is_new_hub(own, (sender, theirs)) || (2 * agreeing > theirs.lanes().len() && is_borne_out)
     }
+}
+
+/// Whether `theirs` gives the node a hub, and `own` neither does nor is moving one there.
+fn is_new_hub(own: &Cluster, (node, theirs): (usize, &Cluster)) -> bool {
+    hub_on(theirs, node).is_some()
+        && hub_on(own, node).is_none()
+        && !own.eventual_roles(node).any(|role| matches!(role, Peer::Hub { .. }))
+}
+
+fn hub_on(cluster: &Cluster, node: usize) -> Option<Peer> {
+    cluster.peers().find(|it| matches!(it, Peer::Hub { .. }) && cluster.host(*it) == Some(node))
+}
+
+fn hosts_of_hubs(cluster: &Cluster, region: Region) -> impl Iterator<Item = usize> {
+    cluster.holders(region, RoleName::Hub).filter_map(|hub| cluster.host(hub))
 }
 
 /// Whether it is one of the two that can follow `own` without a fold.
