@@ -52,10 +52,23 @@ In the story, B, C and the clone see just the first run. A and the old B then se
 
 These were worked through, and not built. Dropping sponsors would close it, at the price of [a `vouch` at every restart beside a dead member](../second-restart.md).
 
+### A second reading
+
+A reader who had not written that argument checked it against the code.
+
+- **It holds for rules among the replicas.** It also covers any evidence that A could keep of how B's last process ended, such as a closed connection or a goodbye. B can stop in A's hearing, run once more unheard, and be put back to that stop.
+- **It does not show that no fix exists.** Promise 19 asks for the first run, in which all three are back, but not for the second, in which one member is lost and another restarts. Only [the fault model](../../docs/operations/fault-model.md#what-it-waits-for) offers that. So this is a price that was chosen, and stays a known issue.
+- **The third attempt is rejected only in its weaker form.** A note could be *required*: B's host counts its starts in memory that outlives a process, such as `/dev/shm`, and in the folder, and claims a sponsor only if the two agree. No snapshot of a disk takes that memory back, and a lost note only costs the sponsor.
+
+That was not built. Where such memory ends with the process, as in a new container or pod, every restart beside a dead member would wait for `vouch`. For those clusters it is the same as dropping sponsors.
+A file's birth time already catches a folder that is put back as a copy, so what is left takes files that are overwritten in place, or a file system that is rolled back while its kernel runs.
+
 ### A clone of a machine that runs 0.2.0
 
 An independent review noted that a folder which 0.2.0 last saved names no lock, so its clone is sponsored. `a_clone_of_a_machine_that_runs_the_last_release_has_no_sponsor` shows that, and is expected to fail.
 Its files are just those of a node that is being upgraded, so refusing it would stop every upgrade beside a dead machine. It ends with each node's upgrade.
+
+The second reader agrees. Refusing it would also close only the case in which the clone runs this build. A clone that runs 0.2.0 sends the very claim of a sound restart, and the released program cannot be changed.
 
 That had a gap, which is closed. The lock was saved only once the new boot had been registered, so a copy from the moment before could be sponsored ever after. It is now saved with the boot.
 Test: `a_clone_that_is_taken_at_any_step_of_an_upgrade_has_no_sponsor_afterwards`.

@@ -19,9 +19,10 @@ It hides the lock at the end of its list of boots, where this build finds it aga
 | Save the lock in a field of its own. | 0.2.0 stops at a record that has more fields than it knows. |
 
 A node that was *killed* must still wait. Its files are those of a clone taken at that moment, and 0.2.0 makes its claim from the files alone. Start it with this build, and stop it with `SIGTERM`; or run `vouch`.
+A second reader found no way round that: whatever lets it go on lets that clone go on. `a_survivor_that_is_killed_and_goes_back_a_release_is_sponsored` is expected to fail.
 
 ## Test
-`a_survivor_that_goes_back_a_release_is_sponsored` and the two after it, in [`suspended.rs`](../../crates/replication/tests/replicas/suspended.rs).
+`a_survivor_that_goes_back_a_release_is_sponsored` and the three after it, in [`suspended.rs`](../../crates/replication/tests/replicas/suspended.rs).
 With the real 0.2.0 and one node dead, the other two went back, forward and back in turn, and acked after each of five steps. Before, the first step stopped the region.
 
 ## Cost

@@ -29,6 +29,17 @@ It still does if only the hashes differ: after a fork within one timeline, which
 `a_late_dispute_is_asked_about_again`, `a_late_answer_about_a_fork_stops_no_emptied_store` and `a_late_answer_vouches_for_no_other_contents`, in `crates/stores/src/replica/confirmation.rs`; and the seed, in `testing/sim/tests/seeds.rs`.
 The late question is `even_if_a_question_from_its_last_life_comes_late`, in `testing/sim/src/divergence/stores.rs`.
 
+## Not fixed yet
+
+`a_late_question_about_another_hash_stops_no_emptied_store`, in the same file, now shows that last case, and is expected to fail. The store must also be down until the log is trimmed past it, or its next question clears its name.
+
+| option | why not |
+|---|---|
+| Hold the name only against marks up to the disputed one. | The emptied store may not have come that far. A replica would also have to save the mark. |
+| Hold a name only after a second question. | A store asks at every heartbeat, so late questions come in runs. |
+| Ignore a question about an older mark than was last confirmed. | A store that is put back to its lost branch asks just that, and would later be overwritten. |
+| Give each life of a store a number. | This would work. It changes the messages, the replicas' saved names, and what all four stores, S3 and PostgreSQL keep. |
+
 ## Cost
 
 After a late dispute, a store that has no other replica's word refuses queries until the next answer. Each store keeps 1,024 marks, and does not hear an answer that takes over 100 s under load.

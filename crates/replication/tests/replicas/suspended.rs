@@ -346,6 +346,15 @@ fn a_survivor_that_goes_back_a_release_is_sponsored() {
     assert!(rig.elects(1, SURVIVORS), "it waits for a word");
 }
 
+// Known issue: going-back-beside-a-dead-node-stops.
+#[test]
+#[should_panic(expected = "it waits for a word")]
+fn a_survivor_that_is_killed_and_goes_back_a_release_is_sponsored() {
+    let mut rig = locked_beside_a_dead_member();
+    rig.replace(0, rig.backup(0).without_lock());
+    assert!(rig.elects(1, SURVIVORS), "it waits for a word");
+}
+
 /// That release claims just the same for a clone of a machine that runs on.
 #[test]
 fn but_not_if_it_was_killed_or_only_its_clone_was_stopped() {

@@ -2,7 +2,7 @@
 
 use std::collections::BTreeSet;
 
-use meridian_model::{FoldNumber, Index, Lane, Stripe};
+use meridian_model::{Edition, FoldNumber, Index, Lane, Stripe};
 
 use super::*;
 use crate::report::GroupReport;
@@ -170,12 +170,13 @@ fn a_retiring_index_that_falls_silent_counts_as_read_for_a_whole_linger() {
     }
 }
 
-#[test]
-fn no_set_takes_over_while_a_region_has_lost_a_shard_that_it_had_built() {
+/// The east loses a shard that it has built, so long before the other regions finish.
+fn lose_a_built_shard(edition: Edition, before: Duration) {
     let file = ClusterFile::compact(ClusterId(1), &["east", "west", "north"], 3, 4);
-    let (mut east, new) = Stewarded::building(&Cluster::new(file).unwrap(), StoreKind::Kv);
+    let cluster = Cluster::new(ClusterFile { edition, ..file }).unwrap();
+    let (mut east, new) = Stewarded::building(&cluster, StoreKind::Kv);
     east.pass(Duration::from_secs(10), &[], |_| ());
-    east.pass(Duration::from_secs(30), &[], |report| {
+    east.pass(before, &[], |report| {
         report.roles.iter_mut().for_each(|it| it.is_refilled = RoleName::from(it.peer) != new);
     });
     for region in [Region(1), Region(2)] {
@@ -185,6 +186,18 @@ fn no_set_takes_over_while_a_region_has_lost_a_shard_that_it_had_built() {
     assert_ne!(serving, new, "the east has switched to a shard that it lacks");
     east.pass(Duration::from_secs(10), &[], |_| ());
     assert_eq!(east.first_serving(StoreKind::Kv), new);
+}
+
+#[test]
+fn no_set_takes_over_while_a_region_has_lost_a_shard_that_it_had_built() {
+    lose_a_built_shard(Edition::NEWEST, Duration::from_secs(30));
+}
+
+// Known issue: switch-to-an-unbuilt-set.
+#[test]
+#[should_panic(expected = "switched to a shard that it lacks")]
+fn no_set_takes_over_without_a_lost_shard_under_edition_1() {
+    lose_a_built_shard(Edition::OLDEST, Duration::from_secs(30));
 }
 
 #[test]

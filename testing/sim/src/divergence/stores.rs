@@ -144,6 +144,38 @@ fn even_if_a_question_from_its_last_life_comes_late() {
     fall_behind_after_being_emptied(true);
 }
 
+/// A store is down while its stripe's replicas get a question from before it was emptied, which is about
+/// a position that the log has, with another hash. The log then outruns it.
+// Known issue: late-dispute-stops-seeding.
+#[test]
+#[should_panic(expected = "the emptied store has stopped")]
+fn a_late_question_about_another_hash_stops_no_emptied_store() {
+    run(demo(true), async move |sim| {
+        let is_kv = |peer: &Peer| matches!(peer, Peer::Store { kind: StoreKind::Kv, .. });
+        let store = sim.plan.cluster.peers().find(is_kv).unwrap();
+        put_back(sim, empty_disks(sim, |peer| peer == store)).await;
+        claim(sim, "first").await;
+        sim.sleep(SAVING).await;
+        assert_nothing_is_doubted(sim);
+
+        let Some(Status::Store(status)) = sim.world().status(store).cloned() else { panic!() };
+        let mut mark = status.applied;
+        mark.hash.value ^= 1;
+        sim.world().crash(store);
+        let is_asked = |it: &Peer| matches!(it, Peer::Stripe { region: EAST, .. });
+        for replica in sim.plan.cluster.peers().filter(is_asked) {
+            sim.world().deliver_late(store, replica, Message::LogMark { mark, wants_answer: true });
+        }
+        sim.sleep(2 * SAVING).await;
+        keep_writing(sim, EAST, 20 * NOTICING).await;
+        sim.world().restart(store);
+        sim.sleep(10 * NOTICING).await;
+        let has_stopped = all_say(&sim.world(), sim, |peer| peer == store, Trouble::Diverged);
+        assert!(!has_stopped, "the emptied store has stopped");
+        assert_nothing_is_doubted(sim);
+    });
+}
+
 /// A store runs on while the log is put back, and `deafen` keeps it from hearing of that.
 fn miss_the_restart(deafen: impl AsyncFnOnce(&Sim, Peer) + 'static) {
     run(SimPlan::demo(), async |sim| {
