@@ -86,3 +86,4 @@ Only those that could lose data or give a wrong answer. "By reading" means that 
 
 | lead | verdict | evidence |
 |---|---|---|
+| `start --join` with a damaged `configuration` may stay on an old one. | Ruled out. | The hubs' nodes dial it, and [hand over theirs](../crates/server/src/transport/introduction.rs). On real processes, with every node that it had known replaced, it had the latest after 11 s. It may [wait for `node remove`](bugs/later-configuration-spreads.md#two-such-hubs), as any stale node does. |

@@ -13,7 +13,6 @@ Independent tests of the fixes left these. Each comes from reading the code, unl
 
 ## These could stop progress
 - A run that is killed inside a trimmed base may spoil a finished backup of an empty cluster.
-- `start --join` no longer asks its seed when `configuration` is damaged, and may stay on an old one.
 - Gateways are placed by how many names each certificate has, so one extra name can leave a gateway unmoved.
 - Seen once: `node add --postgres` took another spelling of a URL that was in use, and SQL then stood still.
 - Seen once: `index add` had not ended after 75 s, while a region was cut off from its peers but not from the command.
