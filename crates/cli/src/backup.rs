@@ -8,6 +8,7 @@ use indicatif::{HumanBytes, ProgressBar, ProgressFinish, ProgressStyle};
 use meridian_stores::backup::{Backup, BackupSummary, Location};
 use serde_json::json;
 
+use crate::changes::name_obstacles;
 use crate::context::{Exit, GlobalArgs};
 
 #[derive(clap::Args)]
@@ -37,6 +38,7 @@ pub(crate) async fn run(context: &GlobalArgs, args: BackupArgs) -> Result<Exit> 
             return Ok(context.usage_error(&format!("the cluster has no region called {name:?}")));
         }
     };
+    name_obstacles(&cluster);
     let bar = byte_counter("backing up");
     let progress = |bytes| bar.inc(bytes as u64);
     let summary = meridian_admin::back_up(&cluster, &location, region, &progress).await?;

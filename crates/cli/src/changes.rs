@@ -6,17 +6,41 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Context as _, Result, ensure};
 use meridian_admin::http::{self, HttpEndpoint};
-use meridian_admin::{ClusterStatus, fetch_configuration};
+use meridian_admin::{ClusterStatus, Finding, diagnose, fetch_configuration};
 use meridian_model::{Cluster, Lane, Peer, Region};
 use meridian_protocol::RegionHealth;
 use meridian_server::CONFIGURATION_PATH;
 
+use crate::context::block_on;
 use crate::output::note;
 
 pub(crate) const POLL: Duration = Duration::from_millis(250);
 /// A region that has only just lost a machine is given this long to elect new leaders.
 const FAILOVER: Duration = Duration::from_secs(5);
 const TOKEN_CHECK_TIMEOUT: Duration = Duration::from_secs(2);
+const NAME_OBSTACLES_EVERY: Duration = Duration::from_secs(5);
+const LISTED_DETAILS: usize = 3;
+
+/// For as long as the command runs, shows each new finding of `status`, since it may be what the command
+/// waits for. It has a thread of its own, so that it speaks whatever the command is blocked on.
+pub(crate) fn name_obstacles(cluster: &Cluster) {
+    let (mut cluster, mut shown) = (Arc::new(cluster.clone()), BTreeSet::new());
+    let watch = async move {
+        loop {
+            tokio::time::sleep(NAME_OBSTACLES_EVERY).await;
+            let status = ClusterStatus::take(&cluster).await;
+            let findings = diagnose(&status.cluster, status.symptoms());
+            for it in findings.iter().filter(|it| !shown.contains(&it.headline)) {
+                let Finding { headline, details, .. } = it;
+                let details = details[..details.len().min(LISTED_DETAILS)].join("; ");
+                note(format_args!("Meanwhile, `status` says: {headline} ({details})."));
+            }
+            (cluster, shown) =
+                (status.cluster, findings.into_iter().map(|it| it.headline).collect());
+        }
+    };
+    std::thread::spawn(|| block_on::<()>(watch));
+}
 
 /// Polls the `wanted` nodes, for a command that waits. Silence may pass, but a refused token will not.
 pub(crate) async fn poll(
@@ -58,7 +82,7 @@ pub(crate) async fn await_open_regions(
     Ok(status)
 }
 
-fn is_open(status: &ClusterStatus, region: Region) -> bool {
+pub(crate) fn is_open(status: &ClusterStatus, region: Region) -> bool {
     status.leader_beside(Peer::Hub { region, lane: Lane(0) }).is_some()
         && status.hubs(region).any(|hub| hub.health <= RegionHealth::Behind)
 }

@@ -17,6 +17,7 @@ use meridian_model::{
 use meridian_protocol::timing::INDEX_LEASE;
 use serde_json::json;
 
+use crate::changes::is_open;
 use crate::context::{Exit, GlobalArgs};
 use crate::reshard::replace_sets;
 
@@ -86,7 +87,7 @@ pub(crate) async fn run(context: &GlobalArgs, command: IndexCommand) -> Result<E
         let cluster = replace_sets(cluster, &wanted).await?;
         context.remember(&cluster);
         fence_stale_gateways(&cluster).await.context(
-            "the index serves, but a gateway that does not answer may not know; run this again",
+            "the index serves, but a gateway that is out of reach may not know; run this again",
         )?;
         cluster.attributes().clone()
     };
@@ -113,12 +114,14 @@ async fn fence_stale_gateways(cluster: &Arc<Cluster>) -> Result<()> {
     let switched = log_time(&status).context("no upgraded hub answers")?;
     let has_lapsed = |now: &ClusterStatus| log_time(now) > Some(switched + INDEX_LEASE);
     // An empty log has nothing to find, and its first entry may yet be a restore.
-    if wait_for(cluster, FENCE_TIMEOUT, has_lapsed).await?.head().0 > 0 {
+    let status = wait_for(cluster, FENCE_TIMEOUT, has_lapsed).await?;
+    if status.head().0 > 0 {
+        let region = cluster.regions().find(|it| is_open(&status, *it)).unwrap_or(Region(0));
         // Whatever its verdict, it takes a position, and writes nothing.
         let any = Field { entity: "index".into(), attribute: "switched".into() };
         let conditions = vec![Condition::Test(any, Test::Absent)];
         let transaction = Transaction { conditions, ..Transaction::default() };
-        let client = Client::new(Config::for_cluster(cluster, Region(0)).timeout(FENCE_TIMEOUT));
+        let client = Client::new(Config::for_cluster(cluster, region).timeout(FENCE_TIMEOUT));
         client.call(Call::Transact { idempotency_key: None, transaction }).await?;
     }
     Ok(())

@@ -14,11 +14,13 @@ use meridian_model::{Attributes, Cluster, StoreKind};
 use serde_json::json;
 use tokio::time::sleep;
 
-use crate::changes::{POLL, await_open_regions, poll, show_new};
+use crate::changes::{POLL, await_open_regions, name_obstacles, poll, show_new};
 use crate::context::{Exit, GlobalArgs};
 
 /// Progress is also shown whenever a stage ends.
 const SHOW_EVERY: Duration = Duration::from_secs(5);
+/// A node may answer the command, and yet be cut off from the hubs, or be stuck on its disk.
+const SPREAD_PATIENCE: Duration = Duration::from_secs(5);
 
 #[derive(clap::Args)]
 #[group(required = true, multiple = true)]
@@ -67,11 +69,12 @@ pub(crate) fn shard_counts(cluster: &Cluster) -> BTreeMap<StoreKind, u16> {
 }
 
 /// Gives each store the shape that is `wanted` in place of its serving set's, if any is. Returns once
-/// every node that answers has switched to it.
+/// that serves, and every node that answers has switched to it or has had time to.
 pub(crate) async fn replace_sets(
     known: Cluster,
     wanted: &dyn Fn(&ShardSet) -> Option<Shape>,
 ) -> Result<Arc<Cluster>> {
+    name_obstacles(&known);
     let (mut status, mut shown) = (ClusterStatus::take(&Arc::new(known)).await, BTreeSet::new());
     let mut last_shown = None::<(Version, Instant)>;
     let mut poll_again = async |status: ClusterStatus| {
@@ -99,7 +102,7 @@ pub(crate) async fn replace_sets(
         Ok(plan.changes)
     };
     let begun = Arc::new(amend(&status.cluster, draft).await?);
-    let (mut status, mut switched) = (ClusterStatus::take(&begun).await, None::<Version>);
+    let (mut status, mut switched) = (ClusterStatus::take(&begun).await, None);
     let own = StoreKind::ALL.map(|kind| begun.eventual_set(kind));
     loop {
         let own = own.iter().filter(|set| wanted(set).is_some());
@@ -110,8 +113,11 @@ pub(crate) async fn replace_sets(
             "it was given up, by `reshard --abandon` or because one of its nodes stayed low on disk"
         );
         if !stages.contains(&SetStage::Building) {
-            let switched = *switched.get_or_insert(status.cluster.version());
-            if status.nodes.iter().flatten().all(|node| node.configuration >= switched) {
+            let (switched, at) =
+                *switched.get_or_insert((status.cluster.version(), Instant::now()));
+            if status.nodes.iter().flatten().all(|node| node.configuration >= switched)
+                || at.elapsed() >= SPREAD_PATIENCE
+            {
                 return Ok(status.cluster);
             }
         }

@@ -8,6 +8,7 @@ use meridian_model::Cluster;
 use meridian_model::cluster::Change;
 use serde_json::json;
 
+use crate::changes::name_obstacles;
 use crate::context::{Exit, GlobalArgs};
 
 #[derive(clap::Subcommand)]
@@ -53,7 +54,9 @@ pub(crate) async fn run(context: &GlobalArgs, command: RetentionCommand) -> Resu
         let is_set = is_new && cluster.retention() == age;
         Ok(Vec::from_iter((!is_set).then_some(Change::SetRetention(age))))
     };
-    let retention = meridian_admin::amend(&context.load_cluster()?, draft).await?.retention();
+    let known = context.load_cluster()?;
+    name_obstacles(&known);
+    let retention = meridian_admin::amend(&known, draft).await?.retention();
     let text = match retention.map(humantime::format_duration) {
         Some(age) => format!("History is kept for {age}, and then deleted."),
         None => "History is kept for ever.".to_owned(),
