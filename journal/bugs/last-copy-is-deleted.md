@@ -16,7 +16,7 @@ A damaged folder was deleted if it was larger than the disk's reserve, if anothe
 
 An independent review found that a stream which had dropped old events refused that digest, so a full disk stayed full for ever. The digest now starts near the oldest event that is kept.
 
-Not done: an archive is still replaced whole, and not object by object. Three copies with a different bad object each are all kept, but must be put together by hand.
+Not done: an archive is still replaced whole, and not object by object. [Copies with a different bad object each](archive-repair.md) are all kept.
 
 ## Test
 [`last_copies.rs`](../../crates/cli/tests/processes/last_copies.rs): `a_damaged_store_with_no_other_copy_stops_alone_and_is_left_alone`, `a_damaged_log_with_no_other_replica_stops_its_node_and_is_left_alone` and

@@ -34,6 +34,9 @@ pub(super) struct SeedRequest {
     pub(super) at_least: FoldNumber,
     pub(super) after: Position,
     pub(super) replay: Option<(Buckets, StoreKind)>,
+    /// Whether damage only ends the transfer. An archive's sibling keeps what it is sent, gets the bad
+    /// object from another copy, and may then need the rest of this one. Scrubbing finds the damage again.
+    pub(super) outlasts_damage: bool,
 }
 
 /// The recipient, and the transfer number that it chose.
@@ -81,15 +84,17 @@ pub(super) struct ChunkResult {
 
 impl ChunkJob {
     pub(super) fn run(self, store: &dyn Store) -> Result<ChunkResult> {
-        let id = self.id;
+        let declined = ChunkResult { id: self.id, chunk: None, checkpoint: None };
+        let outlasts_damage = self.request.outlasts_damage;
         match self.read(store) {
-            Err(StoreError::Unreadable(_)) => Ok(ChunkResult { id, chunk: None, checkpoint: None }),
+            Err(StoreError::Unreadable(_)) => Ok(declined),
+            Err(StoreError::Damaged(_)) if outlasts_damage => Ok(declined),
             result => result,
         }
     }
 
     fn read(self, store: &dyn Store) -> Result<ChunkResult> {
-        let Self { id, request: SeedRequest { at_least, after, replay }, checkpoint } = self;
+        let Self { id, request: SeedRequest { at_least, after, replay, .. }, checkpoint } = self;
         let checkpoint = match (checkpoint, replay) {
             (None, None) => store.checkpoint_after(after)?,
             (None, Some((buckets, into))) => store.replay_after(after, buckets, into)?,

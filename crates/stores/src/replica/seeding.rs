@@ -50,7 +50,9 @@ impl StoreReplica {
                 }
                 let Peer::Store { kind: into, .. } = from else { unreachable!("it is a partner") };
                 let replay = replay.map(|buckets| (buckets, into));
-                let request = fit.then_some(SeedRequest { at_least, after, replay });
+                let outlasts_damage = self.kind == StoreKind::Archive && replay.is_none();
+                let request =
+                    fit.then_some(SeedRequest { at_least, after, replay, outlasts_damage });
                 self.donor.pulled(now, (from, transfer), chunk, request, &mut self.outbox);
             }
             SeedMessage::Probe { transfer, sent } => {

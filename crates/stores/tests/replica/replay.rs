@@ -250,14 +250,12 @@ fn a_stream_waits_for_a_silent_sibling_which_may_have_more_than_the_archive() {
     assert_eq!(chunks_from(&world, archive(ME)), 0);
 }
 
-// Known issue: archive-repair.
-#[test]
-#[should_panic(expected = "its checksum does not match")]
-fn an_archive_is_seeded_from_copies_that_each_have_a_different_damaged_object() {
+/// Flips a bit in the first object of the first donor, and in the second of the second.
+fn seed_an_archive_from_damaged_copies(fill: impl Fn(&mut ReplicaWorld)) {
     let donors = FAR.map(archive);
     let mut world = ReplicaWorld::new(0, &donors);
     for _ in 0..2 {
-        world.write(5);
+        fill(&mut world);
         world.catch_up();
         donors.iter().for_each(|it| world.copies[it].store.save().unwrap());
     }
@@ -270,4 +268,20 @@ fn an_archive_is_seeded_from_copies_that_each_have_a_different_damaged_object() 
     world.trim();
     world.start(archive(ME));
     world.catch_up();
+}
+
+#[test]
+fn an_archive_is_seeded_from_copies_that_each_have_a_different_damaged_object() {
+    seed_an_archive_from_damaged_copies(|world| world.write(5));
+}
+
+// Known issue: archive-repair.
+#[test]
+#[should_panic(expected = "it never happened")]
+fn and_from_copies_that_each_have_a_different_damaged_object_of_the_import() {
+    seed_an_archive_from_damaged_copies(|world| {
+        if world.feed.position == Position::ZERO {
+            world.fold(Some("30000"), Vec::new());
+        }
+    });
 }
