@@ -120,7 +120,18 @@ impl Placement {
         let has_gateway = self.cluster.nodes()[heir].roles.contains(&RoleName::Gateway);
         let mut roles = self.staying_on(node);
         roles.retain(|role| has_data(*role) || !has_gateway);
-        roles.into_iter().try_for_each(|role| self.queue(role, &[heir]))
+        let queued = roles.into_iter().try_for_each(|role| self.queue(role, &[heir]));
+        let is_rival = |it: &&Move| it.is_repair && it.to == heir && it.from != node;
+        match (queued, self.cluster.moves().iter().find(is_rival)) {
+            (Err(why), Some(repair)) => {
+                let [dead, heir] = [repair.from, heir].map(|it| &self.cluster.nodes()[it].name);
+                Err(ChangeError::Refused(format!(
+                    "{why}. The repair of {dead} has taken {heir}; bring {dead} back and run this \
+                     again, or give another machine"
+                )))
+            }
+            (queued, _) => queued,
+        }
     }
 
     /// Queues moves to these nodes from the busiest of their regions, while each leaves its target

@@ -78,6 +78,14 @@ fn a_node_is_given_no_more_than_its_disk_can_take() {
 }
 
 #[test]
+fn a_replacement_that_a_repair_has_taken_is_refused_with_the_dead_nodes_name() {
+    let mut plan = Placement::new(&with_spares(1), [2], []);
+    plan.evacuate(2).unwrap();
+    let refusal = plan.bequeath(0, SPARE).unwrap_err().to_string();
+    assert!(refusal.contains("The repair of east-3 has taken spare-0"), "{refusal}");
+}
+
+#[test]
 fn only_a_repair_leaves_a_shard_in_fewer_zones() {
     let mut file = ClusterFile::compact(ClusterId(1), &["east"], 3, 1);
     let stores = StoreKind::ALL.map(|kind| RoleName::Store(kind, Shard(0)));

@@ -20,8 +20,10 @@ use rcgen::{
     BasicConstraints, CertificateParams, DnType, ExtendedKeyUsagePurpose, IsCa, Issuer, KeyPair,
     KeyUsagePurpose, PKCS_ECDSA_P256_SHA256, PKCS_ED25519, SigningKey,
 };
-use rustls::pki_types::PrivatePkcs8KeyDer;
+use rustls::client::verify_server_name;
 use rustls::pki_types::pem::PemObject;
+use rustls::pki_types::{PrivatePkcs8KeyDer, ServerName};
+use rustls::server::ParsedCertificate;
 
 use super::balancers::{self, BalancerName};
 use super::keyring::check_certificate;
@@ -172,6 +174,22 @@ impl<'a> Authority<'a> {
     pub fn enrol(&self, node: &NodeConfig) -> Result<()> {
         let balancers = self.balancers()?;
         self.certify(node, &Vec::from_iter(balancers.iter().map(BalancerName::as_str)))
+    }
+
+    /// Gives a node that has come to have a gateway a new certificate, if its own lacks a balancer's
+    /// name. Returns whether it did.
+    pub fn certify_as_gateway(&self, node: &NodeConfig) -> Result<bool> {
+        let own = read(&self.secrets.node(&node.name)).and_then(|pem| certificates(&pem));
+        let own = own.ok().and_then(|it| it.into_iter().next());
+        let own = own.as_ref().and_then(|it| ParsedCertificate::try_from(it).ok());
+        let has = |name: &BalancerName| {
+            let both = own.as_ref().zip(ServerName::try_from(name.as_str()).ok());
+            both.is_some_and(|(own, name)| verify_server_name(own, &name).is_ok())
+        };
+        if self.balancers()?.iter().all(has) {
+            return Ok(false);
+        }
+        self.enrol(node).map(|()| true)
     }
 
     fn certify(&self, node: &NodeConfig, balancers: &[&str]) -> Result<()> {

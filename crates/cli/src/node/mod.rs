@@ -19,7 +19,7 @@ use meridian_steward::DiskUse;
 use serde_json::json;
 
 use self::request::NodeRequest;
-use crate::changes::await_open_regions;
+use crate::changes::{await_open_regions, name_obstacles};
 use crate::context::{Exit, GlobalArgs};
 use crate::init::machines::{self, ListedMachine};
 use crate::output::note;
@@ -62,6 +62,7 @@ pub(crate) async fn run(context: &GlobalArgs, command: NodeCommand) -> Result<Ex
     let mut status = ClusterStatus::take(&Arc::new(context.load_cluster()?)).await;
     let mut request = command.into_request(&status.cluster)?;
     let regions = request.regions(&status.cluster);
+    name_obstacles(&status.cluster);
     status = await_open_regions(status, &regions).await?;
     let rehearsal = request.plan(&status.cluster, &status)?;
     if !request.newcomers.is_empty() {
@@ -71,6 +72,7 @@ pub(crate) async fn run(context: &GlobalArgs, command: NodeCommand) -> Result<Ex
     let cluster = amend(&status.cluster, |now| Ok(request.plan(now, &status)?.changes)).await?;
     let (cluster, moves) = progress::watch(cluster, &request).await?;
     context.remember(&cluster);
+    certify_gateways(context, &cluster).context("cannot give a gateway the balancers' names")?;
     let added = Vec::from_iter(request.newcomers.iter().map(|node| node.name.as_str()));
     let outcomes = added.iter().map(|name| format!("{name} has been added.\n"));
     let mut text: String = outcomes.collect();
@@ -180,6 +182,26 @@ async fn admit(
     let admitted = amend(cluster, |now| Ok(request.admissions(now))).await?;
     context.remember(&admitted);
     Ok(admitted)
+}
+
+/// A node that had no gateway when its certificate was made lacks the balancers' names. Only the holder
+/// of the authority's key can mend that.
+fn certify_gateways(context: &GlobalArgs, cluster: &Cluster) -> Result<()> {
+    let secrets = context.secrets()?;
+    if !cluster.is_secure() || !secrets.authority().exists() {
+        return Ok(());
+    }
+    let authority = Authority::open(cluster, &secrets)?;
+    for node in cluster.present_nodes().map(|node| &cluster.nodes()[node]) {
+        if node.roles.contains(&RoleName::Gateway) && authority.certify_as_gateway(node)? {
+            note(format_args!(
+                "Wrote {}, with the balancers' names. Give it to {} before a balancer uses it.",
+                secrets.node(&node.name).display(),
+                node.name
+            ));
+        }
+    }
+    Ok(())
 }
 
 fn lock_certificates(secrets: &Secrets) -> Result<File> {

@@ -59,6 +59,10 @@ impl NodeRequest {
         });
         plan.certified_names = names.collect();
         if self.fills {
+            for &node in &new {
+                // It is refused if the node has one, and before an upgrade is finished.
+                let _ = plan.apply(Change::AddGateway(node));
+            }
             plan.fill(&new);
         }
         if self.adds_sql_copy {

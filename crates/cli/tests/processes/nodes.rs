@@ -206,6 +206,16 @@ async fn a_spare_is_ready_and_sends_callers_elsewhere() {
 }
 
 #[tokio::test]
+async fn a_spare_that_is_given_a_share_gets_a_gateway_too() {
+    let (demo, (machine, _ports)) = (DemoProcess::with("--idle"), free_machine());
+    complete(demo.root.path(), &format!("node add east={machine} --spare")).await;
+    complete(demo.root.path(), &format!("node add east={machine}")).await;
+    let roles = roles_of(&demo, "east-4").unwrap();
+    assert!(roles.iter().any(|it| it == "gateway"), "{roles:?}");
+    HttpGateway(machine).commit_something().await;
+}
+
+#[tokio::test]
 async fn a_region_that_was_away_learns_the_configuration_from_nodes_that_it_never_knew() {
     let (demo, machines) = (DemoProcess::with("--idle"), [(); 3].map(|()| free_machine()));
     demo.fault("kill west");

@@ -60,17 +60,17 @@ async fn a_command_that_waits_ends_once_its_token_is_refused() {
     }
 }
 
-#[tokio::test]
-async fn every_gateway_has_the_balancers_name_after_a_removal() {
-    let secured = SecuredCluster::start_with(|nodes| {
-        nodes[2].roles.retain(|role| *role != RoleName::Gateway);
+/// The nodes in `bare` have no gateway, and `east-4` has nothing else.
+async fn start_with_a_gateways_node(bare: &[usize]) -> SecuredCluster {
+    SecuredCluster::start_with(|nodes| {
+        bare.iter().for_each(|node| nodes[*node].roles.retain(|role| *role != RoleName::Gateway));
         let (name, roles) = ("east-4".into(), vec![RoleName::Gateway]);
         nodes.push(NodeConfig { name, roles, ..nodes[2].clone() });
     })
-    .await;
-    assert_eq!(secured.run("secrets renew --balancer db.example").0, 0);
-    assert_eq!(secured.run("secrets confirm").0, 0);
-    complete(secured.dir.path(), "node remove east-4").await;
+    .await
+}
+
+async fn assert_every_gateway_is_named(secured: &SecuredCluster) {
     let cluster = meridian_admin::confirm(secured.local.cluster()).await.unwrap();
     let dialler = ClientTls::new(&secured.operator().roots).unwrap();
     for node in cluster.nodes().iter().filter(|it| it.roles.contains(&RoleName::Gateway)) {
@@ -78,4 +78,35 @@ async fn every_gateway_has_the_balancers_name_after_a_removal() {
         let is_named = dialler.secure("db.example:443", socket).await.is_ok();
         assert!(is_named, "a gateway lacks the balancer's name");
     }
+}
+
+#[tokio::test]
+async fn every_gateway_has_the_balancers_name_after_a_removal() {
+    let secured = start_with_a_gateways_node(&[2]).await;
+    assert_eq!(secured.run("secrets renew --balancer db.example").0, 0);
+    complete(secured.dir.path(), "node remove east-4").await;
+    assert_eq!(secured.run("secrets confirm").0, 0);
+    assert_every_gateway_is_named(&secured).await;
+}
+
+#[tokio::test]
+async fn so_has_a_regions_last_gateway() {
+    let secured = start_with_a_gateways_node(&[0, 1, 2]).await;
+    assert_eq!(secured.run("secrets renew --balancer db.example").0, 0);
+    assert_eq!(secured.run("secrets confirm").0, 0);
+    complete(secured.dir.path(), "node remove east-4").await;
+    assert_eq!(secured.run("secrets confirm").0, 0);
+    assert_every_gateway_is_named(&secured).await;
+}
+
+// Known issue: moved-gateway-lacks-balancer-name.
+#[tokio::test]
+#[should_panic(expected = "a gateway lacks the balancer's name")]
+async fn and_one_that_is_moved_without_the_authoritys_key_as_in_a_repair() {
+    let secured = start_with_a_gateways_node(&[0, 1, 2]).await;
+    assert_eq!(secured.run("secrets renew --balancer db.example").0, 0);
+    assert_eq!(secured.run("secrets confirm").0, 0);
+    fs::remove_file(secured.secrets.authority()).unwrap();
+    complete(secured.dir.path(), "node remove east-4").await;
+    assert_every_gateway_is_named(&secured).await;
 }

@@ -72,6 +72,8 @@ pub enum Change {
     AddSqlCopy(Shard, usize),
     /// Stops a copy in PostgreSQL for good, and leaves its rows. From edition 2.
     DropSqlCopy(Peer),
+    /// Gives a gateway to a member that has none. From edition 2.
+    AddGateway(usize),
 }
 
 impl Change {
@@ -172,6 +174,7 @@ impl Cluster {
             Change::AbandonSet(kind) => self.abandon_set(kind),
             Change::AddSqlCopy(shard, node) => self.add_sql_copy(shard, node),
             Change::DropSqlCopy(copy) => self.drop_sql_copy(copy),
+            Change::AddGateway(node) => self.add_gateway(node),
             Change::Remove(node) => self.remove(node),
             Change::Queue { role, to, is_repair } => {
                 let from = self.may_move(role, to)?;
@@ -283,6 +286,22 @@ impl Cluster {
         };
         self.config.file.nodes.push(NodeConfig { roles: Vec::new(), ..node.clone() });
         gateway.into_iter().for_each(|it| self.set_host(it, Some(self.nodes().len() - 1)));
+        Ok(())
+    }
+
+    fn add_gateway(&mut self, node: usize) -> Result<(), ChangeError> {
+        let NodeConfig { name, roles, .. } = self.present(node)?;
+        allow!(self.membership(node) == Membership::Member, "{name} is leaving");
+        allow!(
+            self.editions().written >= Edition::SECOND,
+            "{name} can be given a gateway only after `meridian upgrade finish`"
+        );
+        let is_gateway = |it: &&Move| matches!(it.role, Peer::Gateway { .. });
+        let is_moving =
+            self.moves().iter().filter(is_gateway).any(|it| it.from == node || it.to == node);
+        allow!(!is_moving && !roles.contains(&RoleName::Gateway), "{name} already has a gateway");
+        let gateway = self.next_holder(RoleName::Gateway.nth(self.region_of(node), 0))?;
+        self.set_host(gateway, Some(node));
         Ok(())
     }
 
