@@ -1,6 +1,8 @@
 //! `meridian start`: one node of a cluster, or a whole cluster of one node.
 
+use std::os::unix::process::CommandExt;
 use std::path::{Path, PathBuf};
+use std::process::Command;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -12,8 +14,9 @@ use meridian_lab::local::{control::DemoControl, follow_parent};
 use meridian_model::cluster::{self, ClusterFile};
 use meridian_model::{Attributes, Cluster, Region};
 use meridian_server::{
-    ListenAddresses, Node, Protection, Provenance, cluster_of_folder, joined_configuration,
-    keep_joined_configuration, memory_share, saved_configuration, write_durably,
+    ListenAddresses, Node, Protection, Provenance, Renumbered, cluster_of_folder,
+    joined_configuration, keep_joined_configuration, memory_share, saved_configuration,
+    write_durably,
 };
 use meridian_steward::REPAIR_AFTER;
 use meridian_stores::Recipes;
@@ -137,7 +140,8 @@ pub(crate) fn run(context: &GlobalArgs, args: StartArgs) -> Result<Exit> {
             let demo = None;
             let console_node = ConsoleNode { cluster, node: node.index(), secrets, demo };
             let console = console::routes(console_node);
-            node.run(console, recipes(), args.stop_delay, std::future::pending())?;
+            let ran = node.run(console, recipes(), args.stop_delay, std::future::pending());
+            ran.map_err(|it| if it.is::<Renumbered>() { start_again(it) } else { it })?;
         }
         _ => {
             return Ok(context.usage_error(
@@ -146,6 +150,16 @@ pub(crate) fn run(context: &GlobalArgs, args: StartArgs) -> Result<Exit> {
         }
     }
     Ok(Exit::Success)
+}
+
+/// Replaces this process with a new run of its command, which whoever started it takes for the same.
+/// It returns only if that fails.
+fn start_again(why: anyhow::Error) -> anyhow::Error {
+    tracing::warn!("{why}, so it begins afresh from the cluster's");
+    let (mut words, program) = (std::env::args_os(), std::env::current_exe());
+    let name = words.next().unwrap_or_default();
+    let error = program.map_or_else(|it| it, |it| Command::new(it).arg0(name).args(words).exec());
+    why.context(format!("cannot run this command again ({error}); do so yourself"))
 }
 
 /// The plan takes a machine to have 4 GiB for each core, and this one may have less.

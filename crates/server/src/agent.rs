@@ -7,7 +7,7 @@ use std::time::Duration;
 use anyhow::Result;
 use meridian_model::cluster::Membership;
 use meridian_protocol::{BootId, Input};
-use meridian_steward::{Agent, AgentEffect, NodeMessage, NodeReport, RoleReport};
+use meridian_steward::{Agent, AgentEffect, Impasse, NodeMessage, NodeReport, RoleReport};
 use tokio::task::spawn_blocking;
 use tokio::time::{sleep, timeout_at};
 
@@ -53,7 +53,7 @@ pub(crate) async fn run(supervisor: &mut Supervisor, repair_after: Duration) -> 
         let step = if supervisor.is_saved { Agent::step } else { Agent::step_unsaved };
         step(&mut agent, now, (&admin.cluster(), own), messages, &mut effects);
         admin.is_confirmed.store(agent.is_confirmed(), Ordering::Release);
-        publish_impasses(&admin, &agent);
+        publish_impasses(&admin, [agent.impasses(), &supervisor.impasses()].concat());
         for effect in effects.drain(..) {
             match effect {
                 AgentEffect::Send(to, message) => admin.transport.tell(to, message),
@@ -74,9 +74,9 @@ pub(crate) async fn run(supervisor: &mut Supervisor, repair_after: Duration) -> 
     Ok(())
 }
 
-fn publish_impasses(admin: &Admin, agent: &Agent) {
-    let known = std::mem::replace(&mut *lock(&admin.impasses), agent.impasses().to_vec());
-    for impasse in agent.impasses().iter().filter(|it| !known.contains(it)) {
+fn publish_impasses(admin: &Admin, impasses: Vec<Impasse>) {
+    let known = std::mem::replace(&mut *lock(&admin.impasses), impasses.clone());
+    for impasse in impasses.iter().filter(|it| !known.contains(it)) {
         tracing::warn!("{impasse}");
     }
 }

@@ -6,9 +6,10 @@ use std::sync::Arc;
 use anyhow::{Context, Result};
 use axum::Router;
 use meridian_api::trust::Keyring;
-use meridian_model::cluster::RoleName;
+use meridian_model::cluster::{Membership, RoleName, Version};
 use meridian_model::{Cluster, Peer};
 use meridian_protocol::Input;
+use meridian_steward::Impasse;
 use meridian_storage::space::is_full;
 use meridian_storage::volume::open_file_limit;
 use meridian_stores::Recipes;
@@ -37,6 +38,12 @@ pub(crate) struct NodeParts {
     pub(crate) clients: TcpListener,
     pub(crate) version: &'static str,
 }
+
+/// The node's number is its place in the list of nodes, and the cluster's list is in another order than
+/// the file's. It has saved the cluster's, and takes its number from that when it is next started.
+#[derive(Debug, thiserror::Error)]
+#[error("this node was started from a list of nodes in another order than its cluster's")]
+pub struct Renumbered;
 
 pub(crate) struct Supervisor {
     pub(crate) admin: Arc<Admin>,
@@ -105,17 +112,19 @@ impl Supervisor {
         }
         cluster.editions().check_build()?;
         let name = admin.cluster().nodes()[admin.index].name.clone();
-        anyhow::ensure!(
-            cluster.node_named(&name).is_none_or(|index| index == admin.index),
-            "{name} was started from a list of nodes in another order than its cluster's; start it \
-             with --join, and an empty folder"
-        );
-        anyhow::ensure!(
-            cluster.node_named(&name).is_some(),
-            "the cluster has been restored to a time before {name} was added; add it again, with an \
-             empty folder"
-        );
+        let is_from_file = admin.cluster().version() == Version::default();
+        let index = cluster.node_named(&name).filter(|it| *it == admin.index || is_from_file);
+        let index = index.with_context(|| {
+            format!(
+                "the cluster has been restored to a time before {name} was added; add it again, \
+                 with an empty folder"
+            )
+        })?;
         let cluster = Arc::new(admin.cluster().updated_to(Arc::unwrap_or_clone(cluster)));
+        if index != admin.index {
+            self.leave_folder_to(cluster, index).await?;
+            return Err(Renumbered.into());
+        }
         let resources = resources(&cluster, admin.index, self.cores, &folder);
         let before = admin.transport.configure(Arc::clone(&cluster), resources.queues().inbox);
         let after = admin.layout();
@@ -139,6 +148,24 @@ impl Supervisor {
             }
         }
         self.save().await
+    }
+
+    /// Stops every role, and makes the folder fit for a start by `cluster`, as the node at `index`.
+    async fn leave_folder_to(&mut self, cluster: Arc<Cluster>, index: usize) -> Result<()> {
+        self.admin.layout().inboxes.values().for_each(|inbox| inbox.retire());
+        for task in std::mem::take(&mut self.running).into_values() {
+            task.await?;
+        }
+        let folder = Arc::clone(&self.folder);
+        let prepare = move || {
+            for role in cluster.hosted_by(index) {
+                if folder.has_another_lane_of(&cluster, role) {
+                    folder.discard(role.into())?;
+                }
+            }
+            folder.space.retry_until_space(|| folder.save_configuration(&cluster, index))
+        };
+        spawn_blocking(prepare).await?.context("cannot take the cluster's list of nodes")
     }
 
     /// Tries once to save the adopted configuration. If there is room, it starts the new roles.
@@ -172,13 +199,28 @@ impl Supervisor {
         Ok(())
     }
 
-    /// The folders of roles that are no longer placed here, until each is wholly deleted.
+    /// The folders of roles that are no longer placed here, until each is wholly deleted. A node that is
+    /// leaving is given no role, so it need not wait for one that it has been told to delete, and cannot.
     pub(crate) async fn leftovers(&mut self) -> Result<BTreeSet<RoleName>> {
         for (_, deletion) in Vec::from_iter(self.deletions.extract_if(.., |_, it| it.is_finished()))
         {
             deletion.await?;
         }
-        Ok(self.leftovers.iter().chain(self.deletions.keys()).copied().collect())
+        let is_leaving = self.admin.cluster().membership(self.admin.index) == Membership::Leaving;
+        let awaited =
+            self.leftovers.iter().filter(|it| !(is_leaving && self.immovable.contains(it)));
+        Ok(awaited.chain(self.deletions.keys()).copied().collect())
+    }
+
+    /// The replicas that cannot move here, since an old folder of theirs will not go.
+    pub(crate) fn impasses(&self) -> Vec<Impasse> {
+        let (cluster, index) = (self.admin.cluster(), self.admin.index);
+        let coming = cluster.moves().iter().filter(|it| it.to == index && it.role.lane().is_some());
+        let blocked = coming.map(|it| it.role.into()).filter(|it| self.immovable.contains(it));
+        let name = &cluster.nodes()[index].name;
+        Vec::from_iter(blocked.map(|role: RoleName| {
+            Impasse::NoRoom(format!("{name} cannot rename its old folder of {role}; delete it"))
+        }))
     }
 
     /// Deleting may take minutes, and a node that answered no poll meanwhile would be taken for dead.
@@ -194,6 +236,7 @@ impl Supervisor {
             let delete = move || folder.delete_discarded(|it| it == role);
             self.deletions.insert(role, spawn_blocking(delete));
             self.leftovers.remove(&role);
+            self.immovable.remove(&role);
         }
         Ok(renamed.with_context(|| format!("cannot rename the old folder of {role}, to delete it")))
     }
@@ -202,6 +245,7 @@ impl Supervisor {
         let cluster = self.admin.cluster();
         self.leftovers = folders;
         self.leftovers.retain(|role| !cluster.nodes()[self.admin.index].roles.contains(role));
+        self.immovable.retain(|role| self.leftovers.contains(role));
     }
 
     fn start_roles(&mut self, resources: &NodeResources) -> Result<()> {

@@ -2,15 +2,15 @@
 
 use std::collections::BTreeMap;
 use std::fs;
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 use std::process::{Command, Stdio};
 use std::sync::Arc;
 use std::time::Duration;
 
 use meridian_admin::{ClusterStatus, fetch_configuration, http, wait_for};
 use meridian_lab::local::{FaultKind, FaultSpec, LocalCluster, LocalOptions, Port};
-use meridian_model::cluster::{ClusterFile, NodeConfig};
-use meridian_model::{Cluster, ClusterId, Edition};
+use meridian_model::cluster::{Change, ClusterFile, NodeConfig};
+use meridian_model::{Cluster, ClusterId, Edition, Peer};
 use meridian_protocol::status::Status;
 use serde_json::{Value, json};
 use tempfile::TempDir;
@@ -235,6 +235,69 @@ async fn a_gateway_that_has_missed_an_index_does_not_search_the_old_one() {
     assert!([503, 504].contains(&code), "{answer}");
     local.undo(&cut).await.unwrap();
     assert_eq!(stale.ok("search", again).await["entities"], json!(["crate/1"]));
+}
+
+#[tokio::test]
+async fn an_index_is_added_beside_a_node_that_answers_the_command_but_hears_of_no_change() {
+    let (local, dir) =
+        linked(&["hub", "gateway stripe/0 kv/0 index/0 archive/0 stream/0", "gateway"]).await;
+    let [current, stale] = [1, 2].map(|it| HttpGateway(local.cluster().nodes()[it].api.clone()));
+    complete(dir.path(), "index add description --kind text").await;
+    stale.ok("write", json!({"entity": "crate/1", "set": {"notes": "frozen fish"}})).await;
+    local.inject(&fault(FaultKind::Cut, "n2")).await.unwrap();
+    complete(dir.path(), "index add notes --kind text").await;
+    let found = current.ok("search", json!({"text": "fish", "latest": true})).await;
+    let again = json!({"text": "fish", "bookmark": found["bookmark"], "timeout_ms": 500});
+    let (code, answer) = stale.call("search", &again).await;
+    assert!([503, 504].contains(&code), "{answer}");
+}
+
+/// Returns the command, which goes on, once it has said these words.
+async fn until_said(dir: &Path, arguments: &str, words: &str) -> RunningCommand {
+    let log = tempfile::NamedTempFile::new().unwrap();
+    let command = meridian(dir, arguments).stderr(log.reopen().unwrap()).spawn().unwrap();
+    let command = RunningCommand(command);
+    let has_said = async || fs::read_to_string(&log).unwrap().contains(words).then_some(());
+    eventually(&format!("`{arguments}` says {words:?}"), has_said).await;
+    command
+}
+
+#[tokio::test]
+async fn a_command_that_waits_names_the_node_that_holds_it_up() {
+    let (local, dir) =
+        linked(&["hub", "gateway stripe/0 kv/0 index/0 stream/0", "archive/0"]).await;
+    local.inject(&fault(FaultKind::Pause, "n2")).await.unwrap();
+    until_said(dir.path(), "reshard --archive 2", "No answer from n2").await;
+}
+
+#[tokio::test]
+async fn a_folder_that_cannot_be_renamed_is_named_by_a_move_and_holds_up_no_removal() {
+    let site = Site::found(&[EVERYTHING, EVERYTHING, EVERYTHING, ""]).await;
+    // Not even root can give a folder a name of over 255 bytes, and every shorter one is taken.
+    for count in 1..25 {
+        let taken = site.folder(0).join(format!("stripe-0{}", ".discarded".repeat(count)));
+        fs::write(taken, "").unwrap();
+    }
+    let amend = async |change: &dyn Fn(&Cluster) -> Option<Change>| {
+        meridian_admin::amend(&site.cluster, |now| Ok(Vec::from_iter(change(now)))).await.unwrap()
+    };
+    let role = site.cluster.hosted_by(0).find(|it| matches!(it, Peer::Stripe { .. })).unwrap();
+    let queue = |to| {
+        move |now: &Cluster| {
+            let is_due = now.eventual_host(role) != Some(to);
+            is_due.then_some(Change::Queue { role, to, is_repair: false })
+        }
+    };
+    amend(&queue(3)).await;
+    let has_moved = |it: &ClusterStatus| it.cluster.moves().is_empty();
+    wait_for(&amend(&|_| None).await.into(), TIMEOUT, has_moved).await.unwrap();
+    amend(&queue(0)).await;
+    let is_named = |it: &ClusterStatus| {
+        it.problems().iter().any(|it| it.contains("n0 cannot rename its old folder of stripe/0"))
+    };
+    wait_for(&site.cluster, TIMEOUT, is_named).await.unwrap();
+    site.command("node remove n0").await;
+    assert!(site.folder(0).join("stripe-0").exists());
 }
 
 #[tokio::test]

@@ -199,9 +199,7 @@ async fn a_joined_node_whose_configuration_is_damaged_needs_no_seed() {
     join(&gone.address.to_string()).await;
 }
 
-// Known issue: tidied-file-stops-an-emptied-node.
 #[tokio::test]
-#[should_panic(expected = "a list of nodes in another order")]
 async fn an_emptied_node_starts_from_a_file_that_was_reordered_after_a_change() {
     let root = tempfile::tempdir().unwrap();
     let (root, file) = (root.path(), ClusterFile::compact(ClusterId(1), &["east"], 3, 1));
