@@ -1,7 +1,8 @@
 """Draws operator's commands against faults, on real processes.
 
-Under a fault, a command must end or name what it waits for. Once the fault is healed it must
-succeed, if need be when it is run again. What it reports must be true, and no ack may be lost.
+Under a fault, a command must end, or else it and `status` must both name what it waits for. Once
+the fault is healed it must succeed, if need be when it is run again. What it reports must be true,
+no ack may be lost, and no history either, until it is past the retention.
 A seed picks the cluster, the commands and the faults, but not their exact timing.
 """
 
@@ -16,6 +17,7 @@ import tempfile
 import time
 import traceback
 from contextlib import ExitStack, suppress
+from functools import partial
 from pathlib import Path
 
 from meridian import Client
@@ -101,12 +103,12 @@ class Drill:
             faults.append(Fault(kind, self.draw.choice(self.site.regions)))
         return self.draw.choice(faults)
 
-    def is_named(self, fault: Fault, command: Command | None = None) -> bool:
-        """A command may show only its stage, if `status` names the cause. It may not be silent."""
-        lines = self.site.status().get("problems", [])
-        if command:
-            lines = command.logged("") and lines + command.logged("aiting")
-        return any(re.search(NAMES.get(fault.victim, fault.victim), line) for line in lines)
+    def is_named(self, fault: Fault, command: Command) -> bool:
+        """A line that only shows a move or a stage does not count."""
+        name = re.compile(NAMES.get(fault.victim, fault.victim))
+        if not any(map(name.search, command.logged("aiting") + command.logged("Meanwhile"))):
+            return False
+        return any(map(name.search, self.site.status().get("problems", [])))
 
     def order(self, *words: str, involved: tuple[str, ...] = ()) -> Json:
         """Runs a command against a fault, and then until it succeeds. Returns what it reports."""
@@ -155,6 +157,7 @@ class Drill:
                 # The client's bookmark then holds the snapshot to this position.
                 next(client.scan(limit=1, latest=True))
                 found[region["name"]] = state(client)
+                self.ledger.require_history(client, least)
         if tables := self.site.tables:
             tables.at(least)
             found["SQL"] = eventually("SQL answers", tables.look)[:2]
@@ -226,10 +229,15 @@ class Drill:
 
     def retain(self) -> None:
         seconds = self.draw.choice([1, 3, 86_400])
+        self.ledger.retention = seconds
         report = self.order("retention", "set", f"{seconds}s")
         shown = self.site.run("retention", "show")
         assert report == shown == {"retention_s": seconds}, f"{report}, but it is {shown}"
         self.has_forgotten = seconds < 86_400
+        for region in self.site.status()["regions"] if self.has_forgotten else ():
+            with Client(region["http"], timeout=PATIENCE) as client:
+                check = partial(self.ledger.require_history, client, self.ledger.last_ack())
+                eventually(f"{region['name']} deletes old history", check)
 
     def back_up(self) -> None:
         is_on_s3 = self.draw.random() < 0.5 and self.site.servers
