@@ -2,6 +2,7 @@
 
 **Since [the one flow control](../reported-capacity.md):** fixed, in the first of the two ways below. Stores report once only their reserve is left, and go on applying until half of that has gone. A disk that something else fills at a stroke gives no such notice, so the second way has been built too: while a shard is full, gateways ask every copy how far it has come, and ask a recent read, search or history there.
 A caller whose bookmark covers a later write is still refused, as promise 4 requires, and that stays a known issue. To end it, a full store would have to go on applying in memory, and not reopen.
+`full_indexes_answer_a_search_whose_bookmark_covers_a_later_write`, in `crates/roles/tests/gateway/positions.rs`, is expected to fail.
 The test of processes waits until writes are refused, so it skips the race. `full_indexes_answer_a_search_though_a_write_came_before_their_report`, in `crates/roles/tests/gateway/positions.rs`, has the state that the race leaves.
 Its hub used to report the full shard without a grant, which no real hub does, so its gateway never heard. The rest of this page describes the code before it.
 
