@@ -68,11 +68,6 @@ def test_a_lone_node_whose_date_is_set_back_takes_no_expired_token(tmp_path):
         assert node.status_of_a_read(expired) == 401
 
 
-class TookExpiredToken(AssertionError):
-    pass
-
-
-@pytest.mark.xfail(strict=True, raises=TookExpiredToken, reason="expired-token")
 def test_nor_does_one_that_is_started_with_its_date_behind(tmp_path: Path) -> None:
     steps = tmp_path / "steps"
     steps.write_bytes(bytes(3_600))
@@ -82,8 +77,11 @@ def test_nor_does_one_that_is_started_with_its_date_behind(tmp_path: Path) -> No
         steps.write_bytes(b"")
         node.process.restart().until_logged("serves clients", 2)
         eventually("it serves", lambda: node.status_of_a_read(good) == 200)
-        if node.status_of_a_read(expired) != 401:
-            raise TookExpiredToken
+        assert node.status_of_a_read(expired) == 401
+        # The operator says that the earlier date was the wrong one.
+        (tmp_path / "east-1/last-date").unlink()
+        node.process.restart().until_logged("serves clients", 3)
+        eventually("it goes by its clock", lambda: node.status_of_a_read(expired) == 200)
 
 
 def test_a_backups_folder_is_as_private_as_a_nodes(tmp_path):

@@ -27,6 +27,8 @@ use super::tls::{self, PROVIDER, node_identity};
 use super::token::{TokenRules, foreign, unix_seconds};
 use super::{Claims, MaybeTlsStream, Secrets};
 
+/// In a node's folder. It has the last [`Keyring::date`].
+pub const LAST_DATE_FILE: &str = "last-date";
 const RELOAD_INTERVAL: Duration = Duration::from_secs(1);
 /// How often a lasting problem with the files is logged again.
 const WARNING_INTERVAL: Duration = Duration::from_secs(3_600);
@@ -49,6 +51,8 @@ pub struct Keyring {
     cluster_date: AtomicU64,
     /// When the node started, by its date and by a clock that cannot be set.
     started: (SystemTime, Instant),
+    /// The date that its last run had reached, in seconds since 1970.
+    last_date: AtomicU64,
 }
 
 /// What a node reports about its secrets.
@@ -92,17 +96,18 @@ pub struct CheckedToken {
 impl Keyring {
     pub fn open(secrets: Secrets, cluster: ClusterId, node: &str) -> Result<Arc<Self>> {
         let keys = ArcSwap::from_pointee(LoadedKeys::new(&secrets, node, files(&secrets, node)?)?);
-        let ((revision, expires_soon, cluster_date), node) = (Default::default(), node.into());
+        let (revision, expires_soon, cluster_date, last_date) = Default::default();
         let started = (SystemTime::now(), Instant::now());
         Ok(Arc::new(Self {
             secrets,
             cluster,
-            node,
+            node: node.into(),
             keys,
             revision,
             expires_soon,
             cluster_date,
             started,
+            last_date,
         }))
     }
 
@@ -181,7 +186,7 @@ impl Keyring {
 
     /// A token that is valid stays so for as long as this does not change.
     pub fn validity_period(&self) -> (u64, u64) {
-        let date = unix_seconds(SystemTime::now()).max(self.cluster_date());
+        let date = unix_seconds(SystemTime::now()).max(self.date());
         (self.revision.load(Ordering::Acquire), date)
     }
 
@@ -195,17 +200,32 @@ impl Keyring {
         self.check_expiry(&checked.claims)
     }
 
-    /// A node with no others to ask counts on from the date at which it started. It does not go by
-    /// the latest date that it has seen, since one brief leap would then end every token.
     fn check_expiry(&self, claims: &Claims) -> Result<(), Error> {
-        let (cluster_date, (date, since)) = (self.cluster_date(), self.started);
-        claims.check_expiry(cluster_date)?;
-        if cluster_date == 0 && unix_seconds(date + since.elapsed()) >= claims.expires {
-            let why = "the token has expired, unless this node's date was wrong before it was set \
-                back; if it was, restart the node";
+        claims.check_expiry(self.cluster_date())?;
+        if self.date() >= claims.expires {
+            let why = format!(
+                "the token has expired, unless this node's date was wrong before it was set back; if \
+                 it was, delete `{LAST_DATE_FILE}` in the node's folder, and restart it"
+            );
             return Err(Error::new(Code::Unauthenticated, why));
         }
         Ok(())
+    }
+
+    /// Most nodes' date. A node with no others to ask also counts on from its start, and from its last
+    /// run. It does not go by the latest date that it has seen, since one brief leap would then end
+    /// every token.
+    pub fn date(&self) -> u64 {
+        if let agreed @ 1.. = self.cluster_date() {
+            return agreed;
+        }
+        let (started, elapsed) = (self.started.0, self.started.1.elapsed());
+        let resumed = self.last_date.load(Ordering::Relaxed).saturating_add(elapsed.as_secs());
+        unix_seconds(SystemTime::now().max(started + elapsed)).max(resumed)
+    }
+
+    pub fn count_on_from(&self, last_date: u64) {
+        self.last_date.store(last_date, Ordering::Relaxed);
     }
 
     /// A token expires by this date or by the node's own, whichever is later.

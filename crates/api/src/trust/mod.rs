@@ -22,7 +22,7 @@ mod token;
 pub use authority::Authority;
 #[cfg(feature = "authority")]
 pub use balancers::BalancerName;
-pub use keyring::{CheckedToken, Keyring, KeyringStatus};
+pub use keyring::{CheckedToken, Keyring, KeyringStatus, LAST_DATE_FILE};
 pub use rights::Rights;
 pub use secrets::Secrets;
 pub use stream::MaybeTlsStream;
