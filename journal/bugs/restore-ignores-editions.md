@@ -7,10 +7,10 @@ An independent review of the code. It has not been seen, since no edition has ye
 A process writes its newest edition until it is told otherwise, and only `backup` told it.
 
 ## Fix
-Both commands go by the configuration that they have just polled. A restore into edition 1 leaves the [former log](../former-log.md) out of its recipe.
+Both commands go by the configuration that they have just polled. A restore into edition 1 [is refused](resend-runs-again-in-edition-1.md).
 
 ## Test
-`test_a_cluster_is_founded_and_restored_while_its_database_is_down`, in `testing/interop/test_postgres.py`, restores into edition 1. No test covers the version of the chunks.
+No test covers the version of the chunks.
 
 ## Cost
 Nothing.

@@ -68,9 +68,13 @@ pub async fn restore(
             return Ok(Restore { history, at: Position::ZERO });
         }
         None => {
+            ensure!(
+                cluster.editions().written >= Edition::SECOND,
+                "this cluster writes edition 1, so it would run the old one's requests again. Nothing \
+                 was changed: run `meridian upgrade finish` first"
+            );
             let staged = for_shards(cluster.shards(StoreKind::Archive), &stage);
-            let (_, former) =
-                try_join(staged, former_log(cluster, backup, history, progress)).await?;
+            let (_, former) = try_join(staged, former_log(backup, history, progress)).await?;
             begin_log(cluster, backup, (history, former), progress).await?
         }
     };
@@ -161,21 +165,11 @@ fn logged(polled: &ClusterStatus, history: RestoredHistory) -> Result<Option<Res
     Ok(restore)
 }
 
-/// `None` if the cluster's edition has no place for it.
 async fn former_log(
-    cluster: &Cluster,
     backup: &Arc<Backup>,
     history: RestoredHistory,
     progress: Progress<'_>,
-) -> Result<Option<FormerLog>> {
-    if cluster.editions().written < Edition::SECOND {
-        progress(RestoreProgress::Note(
-            "warning: this cluster writes edition 1, so it will know neither the old request ids nor \
-             the positions that the old log lost. Run `meridian upgrade finish` before a restore"
-                .into(),
-        ));
-        return Ok(None);
-    }
+) -> Result<FormerLog> {
     let backup = Arc::clone(backup);
     let former = spawn_blocking(move || backup.former_log(history.through)).await??;
     if former.lacks_names {
@@ -185,13 +179,13 @@ async fn former_log(
                 .into(),
         ));
     }
-    Ok(Some(former))
+    Ok(former)
 }
 
 async fn begin_log(
     cluster: &Arc<Cluster>,
     backup: &Backup,
-    (history, mut former): (RestoredHistory, Option<FormerLog>),
+    (history, mut former): (RestoredHistory, FormerLog),
     progress: Progress<'_>,
 ) -> Result<Restore> {
     let polled = until_open(cluster).await?;
@@ -210,13 +204,11 @@ async fn begin_log(
              will have that time until the clocks have passed it"
         )));
     }
-    if let Some(former) = &mut former {
-        // A doubt is about the entries that are restored, and not those of the new log.
-        let spans = backup.summary.caveats.doubtful_times.iter().filter(|it| it.after <= date);
-        let ended = |it: DateSpan| DateSpan { before: it.before.min(date.max(now)), ..it };
-        former.doubtful_times = spans.map(ended).collect();
-    }
-    let recipe = former.map_or_else(|| restore.recipe(), |former| former.recipe(restore));
+    // A doubt is about the entries that are restored, and not those of the new log.
+    let spans = backup.summary.caveats.doubtful_times.iter().filter(|it| it.after <= date);
+    let ended = |it: DateSpan| DateSpan { before: it.before.min(date.max(now)), ..it };
+    former.doubtful_times = spans.map(ended).collect();
+    let recipe = former.recipe(restore);
     let (server, body) = (host_of(cluster, gateway)?, json!({"recipe": recipe}));
     let logged = http::post::<IgnoredAny>(server, "/v1/import", &body, REQUEST_TIMEOUT).await;
     logged.map(|_| restore).context("the restore may not have been logged: run this again")
