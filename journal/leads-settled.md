@@ -87,3 +87,5 @@ Only those that could lose data or give a wrong answer. "By reading" means that 
 | lead | verdict | evidence |
 |---|---|---|
 | `start --join` with a damaged `configuration` may stay on an old one. | Ruled out. | The hubs' nodes dial it, and [hand over theirs](../crates/server/src/transport/introduction.rs). On real processes, with every node that it had known replaced, it had the latest after 11 s. It may [wait for `node remove`](bugs/later-configuration-spreads.md#two-such-hubs), as any stale node does. |
+| A backup whose last run fell while the date was ahead records no doubt. | Reproduced and fixed. | [backup-believes-a-fast-date](bugs/backup-believes-a-fast-date.md) |
+| A run that is killed inside a trimmed base spoils an empty backup. | Reproduced and fixed. | [killed-run-spoils-an-empty-backup](bugs/killed-run-spoils-an-empty-backup.md) |

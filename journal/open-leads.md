@@ -4,7 +4,6 @@ Independent tests of the fixes left these. Each comes from reading the code, unl
 
 ## These could lose data or give a wrong answer
 - A removed PostgreSQL node that was restarted seemed to take its heir's row for 1.5 s. Try it cut off from its peers.
-- A backup whose last run fell while the date was ahead, over a minute after the leap, records no doubt until it is run again.
 - A rebuilt region replays its table of ids from a snapshot, and may forget other names than the original did.
 - A damaged stream's old folder is released after a replay, though it may hold older events. A busy sibling's refusal can also start a replay.
 - `import` still skips rows above a header, with a note, if a blank row follows them. Into a restored cluster with another id, it starts over with no note.
@@ -12,7 +11,6 @@ Independent tests of the fixes left these. Each comes from reading the code, unl
 - A wrong `in_every_send` would be a false "no effect". No independent test has tried it.
 
 ## These could stop progress
-- A run that is killed inside a trimmed base may spoil a finished backup of an empty cluster.
 - Gateways are placed by how many names each certificate has, so one extra name can leave a gateway unmoved.
 - Seen once: `node add --postgres` took another spelling of a URL that was in use, and SQL then stood still.
 - Seen once: `index add` had not ended after 75 s, while a region was cut off from its peers but not from the command.

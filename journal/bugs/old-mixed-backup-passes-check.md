@@ -20,8 +20,18 @@ Take a mixed backup: writes A, then the lost writes B, then the new branch's wri
 
 So a check that refused every mixed backup would refuse sound ones that span a restart. Only the cluster's log can tell, and `backup` asks it.
 
-## Test
-`a_check_finds_that_a_shard_with_no_checksum_was_extended_from_another_branch`, in `crates/stores/src/archive/backup/tests.rs`, joins two branches as 0.2.0 did. It is expected to fail.
+## Fix
+So a backup that may be mixed is called *unverified* ([`unverified.rs`](../../crates/stores/src/archive/backup/unverified.rs)), and `--check` and `restore` refuse it. That is one whose last run was 0.2.0's, and some shard of which was saved on two timelines.
+A run of this build verifies it if every donor's checksum covers what it had. That is noted in `backup.json`, and 0.2.0 drops the note if it runs again. If the cluster is gone, `restore --vouch` takes the operator's word.
 
-## A second reading
-The argument rules out only an exact check. 0.2.0 does store `is_uncounted` in a backup that began after the reshard. And `--check` and `restore` could call a backup of 0.2.0 that spans timelines unverified, until a cluster confirms it. Neither has been tried.
+| option | why not |
+|---|---|
+| Refuse only if the backup says `is_uncounted`. | One that began before the reshard does not. |
+| Allow positions on the first timeline. | An interrupted run may have given only some shards the lost writes. |
+| Let the log's points verify it. | They miss a write that was saved only after a later election, and say nothing of [lost shards](resumed-backup-drops-a-shard.md). |
+
+## Test
+`a_check_finds_that_a_shard_with_no_checksum_was_extended_from_another_branch`, in `crates/stores/src/archive/backup/tests.rs`, joins two branches as 0.2.0 did. `testing/interop/test_old_backups.py` has the commands.
+
+## Cost
+Most sound backups of 0.2.0 span an election, and so need one more run, or `--vouch`. If the archive has no checksum, the folder is never verified, and a new one is needed.

@@ -19,11 +19,13 @@ It is then refused if the narrow buckets are too many for chance (one in a milli
 Opening a backup reads one row group of each shard. A first backup that 0.2.0 left unfinished must start over.
 A sound, trimmed backup that 0.2.0 began is refused if its oldest keys were picked to fill every shard but the top of the first.
 
-## What is left
-One whose first row group has under about 50 entities still passes, or more with more shards; as does one in which no shard shows a trim, or some shard has no write as old.
+## What no sample finds
+One whose first row group has under about 50 entities shows nothing, or more with more shards; nor does one in which no shard shows a trim, or some shard has no write as old.
 
 No check of the bytes can be exact. Let four shards become three, and the first run stop at P. The backup lacks the writes through P to the buckets between a quarter and a third. A cluster of three shards in which the transactions at those positions were rejected has a sound backup with the same rows and marks.
-A manifest does not name its buckets, and its checksum covers only its own writes. `so_is_one_of_a_few_entities` is expected to fail.
+A manifest does not name its buckets, and its checksum covers only its own writes.
 
-## A second reading
-The argument rules out only an exact check. Three things have not been tried: sampling all of the first object, calling a trimmed backup with no `source.json` unverified, and comparing it with the live archive at the next `backup`.
+So a backup of 0.2.0 that can have had other shards is [unverified](old-mixed-backup-passes-check.md#fix), and is refused until a cluster's checksums or an operator vouch for it. That is one with three shards or more, with two and a trim, or with one left over.
+`so_is_one_of_a_few_entities` shows it, and so does `test_an_archive_with_no_checksum_verifies_no_old_backup`, in `testing/interop/test_old_backups.py`.
+
+Sampling more is still a guess. Comparing the state with the live archive's proves nothing of the positions that the cluster has since trimmed.

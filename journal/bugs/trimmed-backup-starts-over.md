@@ -16,3 +16,7 @@ Going on from any donor was turned down. Copies trim at different positions, so 
 
 ## Cost
 A manifest is written for each object of a base. It still starts over if the donor has trimmed again, or if the cluster writes edition 1.
+
+## What is left
+A donor that has trimmed again no longer has the rest of the old base. Its new one lacks the rows that were overwritten between the two, so the old start with the new end is the state at no position, unless every removal in between is kept.
+A donor would have to hold an old base for a run that may never return. `it_goes_on_though_the_donor_has_trimmed_again` is expected to fail.

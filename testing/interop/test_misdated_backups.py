@@ -67,3 +67,17 @@ def test_a_restore_from_before_a_leap_leaves_its_doubt_behind(tmp_path: Path) ->
         assert "retention deletes no more" in str(old.run("status")["findings"])
         with restored(old, tmp_path / "new", "--at", first) as new:
             assert write(new, 3) == position_at(new, now())
+
+
+def test_a_backup_doubts_a_date_that_is_ahead_of_its_own(tmp_path: Path) -> None:
+    steps, backup = tmp_path / "steps", tmp_path / "backup"
+    with Cluster.alone(tmp_path / "old", env=stepped_date(steps)) as old:
+        write(old, 0)
+        # The later steps stand for the minute after which the cluster believes the first.
+        for lead in 3_600, 3_659, 3_718:
+            steps.write_bytes(bytes(lead))
+            write(old, lead)
+        old.run("backup", "--to", backup)
+    words = "restore", "--from", backup, "--dir", tmp_path / "past", "--at-time"
+    for time in now(plus=3_610), now():
+        assert "has jumped" in refusal(*words, time)

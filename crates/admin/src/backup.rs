@@ -9,7 +9,7 @@ use std::fs::{self, File};
 use std::ops::RangeInclusive;
 use std::os::unix::fs::DirBuilderExt;
 use std::sync::Arc;
-use std::time::{Duration, Instant};
+use std::time::{Duration, Instant, UNIX_EPOCH};
 
 use anyhow::{Context, Result, bail, ensure};
 use bytes::BytesMut;
@@ -33,6 +33,8 @@ use crate::{ClusterStatus, POLL, confirm, send_command};
 const SILENCE: Duration = Duration::from_secs(15);
 /// The backup fails once no copy of a shard has sent anything for this long.
 const PATIENCE: Duration = Duration::from_secs(60);
+/// Right clocks differ by less.
+pub const CLOCK_SKEW: Duration = Duration::from_secs(60);
 const RETRY_PAUSE: Duration = Duration::from_millis(250);
 
 #[derive(Debug, thiserror::Error)]
@@ -59,6 +61,8 @@ struct BackupRun<'a> {
     /// The position that every shard must reach.
     target: Position,
     preferred: Option<Region>,
+    /// Set once a shard has gone on from writes that no checksum could be compared for.
+    is_unchecked: &'a Cell<bool>,
     progress: &'a dyn Fn(usize),
 }
 
@@ -98,7 +102,11 @@ pub async fn back_up(
     }
     let finished = last.as_ref().map_or(Position::ZERO, |last| last.position);
     let was_empty = last.is_some() && finished == Position::ZERO;
-    let run = BackupRun { cluster, location, log, finished, target, preferred, progress };
+    let was_verified =
+        last.is_none() || Backup::open(location).is_ok_and(|it| it.summary.is_verified);
+    let is_unchecked = &Cell::new(false);
+    let run =
+        BackupRun { cluster, location, log, finished, target, preferred, is_unchecked, progress };
     let held = run.extend_all().await;
     if let (Err(error), Some(last)) = (&held, &last)
         && let Some(&MixedAfter(position)) = error.downcast_ref()
@@ -121,6 +129,7 @@ pub async fn back_up(
         shards,
         attributes: cluster.attributes().clone(),
         mixed_after: None,
+        is_verified: was_verified || !is_unchecked.get(),
         caveats: caveats.unwrap_or_default().union(earlier.unwrap_or_default()),
     };
     let summary = Backup::finish(location, summary)?;
@@ -131,6 +140,11 @@ pub async fn back_up(
             summary.position
         )
     })?;
+    ensure!(
+        summary.is_verified,
+        "{location} is up to date, but stays unverified, since the archive has no checksum of what \
+         release 0.2.0 wrote there: keep it, and use a new folder"
+    );
     ensure!(
         start == Position::ZERO || !was_empty,
         "the cluster has forgotten writes since the last backup, so {location} restores only from \
@@ -151,7 +165,16 @@ fn caveats_of(polled: &ClusterStatus, end: Position) -> Option<Caveats> {
         let span = span.map(|(after, before)| DateSpan { after, before });
         Caveats { doubtful_times: span.into_iter().collect(), ..Caveats::default() }
     });
-    told.chain(held_back).reduce(Caveats::union)
+    let mut caveats = told.chain(held_back).reduce(Caveats::union)?;
+    // A date that is ahead looks right to its cluster until it goes back, and no run may follow that.
+    let now = Date::ZERO + UNIX_EPOCH.elapsed().unwrap_or_default();
+    let date = polled.newest_gateway().and_then(|(_, it)| it.date);
+    if let Some(date) = date.filter(|date| *date > now + CLOCK_SKEW)
+        && !caveats.doubtful_times.iter().any(|it| it.contains(now))
+    {
+        caveats.doubtful_times.insert(DateSpan { after: Date::ZERO, before: date + CLOCK_SKEW });
+    }
+    Some(caveats)
 }
 
 fn newest_in_reach(polled: &ClusterStatus) -> Result<(Option<LogId>, Position)> {
@@ -259,7 +282,9 @@ impl BackupRun<'_> {
         loop {
             let store = polled.copies(StoreKind::Archive, shard).find(|(peer, _)| *peer == donor);
             let store = store.filter(|(_, store)| is_fit(store) && began.elapsed() < SILENCE);
-            let (_, store) = store.with_context(|| format!("{donor} did not save"))?;
+            let (_, store) = store.with_context(|| {
+                format!("{} did not save: its disk, or S3, may hang", polled.describe(donor))
+            })?;
             if store.saved.position >= wanted {
                 return Ok(donor);
             }
@@ -309,7 +334,10 @@ impl BackupRun<'_> {
             if chunk.number == 0 {
                 match backup.continuation(&chunk)? {
                     Continuation::Checked | Continuation::OtherBase => {}
-                    Continuation::Unchecked => self.require_in_log(backup).await?,
+                    Continuation::Unchecked => {
+                        self.is_unchecked.set(true);
+                        self.require_in_log(backup).await?;
+                    }
                     Continuation::Broken => bail!(ForgottenByDonor),
                 }
             }

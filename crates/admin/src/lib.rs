@@ -24,7 +24,7 @@ mod times;
 mod upgrade;
 mod zones;
 
-pub use backup::back_up;
+pub use backup::{CLOCK_SKEW, back_up};
 pub use bootstrap::{bootstrap, found};
 pub use configuration::{amend, fetch_configuration, follow, follow_to, recall_stranded_replica};
 pub use diagnosis::{Finding, Symptom, diagnose};

@@ -2,11 +2,11 @@
 
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
-use std::time::{Duration, UNIX_EPOCH};
+use std::time::UNIX_EPOCH;
 
 use anyhow::{Context, Result, bail, ensure};
 use indicatif::HumanBytes;
-use meridian_admin::RestoreProgress;
+use meridian_admin::{CLOCK_SKEW, RestoreProgress};
 use meridian_model::{Attributes, Cluster, Date, Position, Restore, RestoredHistory};
 use meridian_stores::backup::{Backup, Location};
 use serde_json::json;
@@ -15,9 +15,6 @@ use crate::attributes::AttributeArgs;
 use crate::backup::byte_counter;
 use crate::context::{Exit, GlobalArgs, block_on};
 use crate::{output, start};
-
-/// Right clocks differ by less.
-const CLOCK_SKEW: Duration = Duration::from_secs(60);
 
 #[derive(clap::Args)]
 #[command(after_help = "If it is interrupted, run it again. See docs/operations/backups.md.")]
@@ -36,6 +33,10 @@ pub(crate) struct RestoreArgs {
     /// [default: fill the empty cluster of --cluster]
     #[arg(long)]
     dir: Option<PathBuf>,
+    /// Restore an unverified backup of release 0.2.0. Give it only if that cluster never ran
+    /// `reshard --archive` after a retention had deleted history
+    #[arg(long)]
+    vouch: bool,
     #[command(flatten)]
     attributes: AttributeArgs,
 }
@@ -47,7 +48,9 @@ pub(crate) fn run(context: &GlobalArgs, args: RestoreArgs) -> Result<Exit> {
             context.usage_error("a cluster's attributes are in its file: these go with --dir")
         );
     }
-    let backup = Arc::new(Backup::open(&Location::parse(&args.from)?)?);
+    let mut backup = Backup::open(&Location::parse(&args.from)?)?;
+    backup.summary.is_verified |= args.vouch;
+    let backup = Arc::new(backup);
     let at_time = args.at_time.map(|time| position_at(&backup, time)).transpose()?;
     let position = args.at.map(Position).or(at_time).unwrap_or(backup.summary.position);
     let history = backup.history(position)?;

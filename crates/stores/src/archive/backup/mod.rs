@@ -19,6 +19,7 @@ mod summary;
 #[cfg(test)]
 mod tests;
 mod unreleased;
+mod unverified;
 mod writer;
 
 use anyhow::{Context, Result, bail, ensure};
@@ -51,7 +52,7 @@ impl Backup {
         Self::with_summary(location, summary)?.summary.write(location)
     }
 
-    fn with_summary(location: &Location, summary: BackupSummary) -> Result<Self> {
+    fn with_summary(location: &Location, mut summary: BackupSummary) -> Result<Self> {
         let open = |nth| {
             let location = location.shard(nth);
             let shard = SavedShard::open(&location, Buckets::part(nth, summary.shards), &summary);
@@ -59,6 +60,8 @@ impl Backup {
         };
         let shards: Vec<_> = (0..summary.shards).map(open).collect::<Result<_>>()?;
         resharded::check(location, &shards)?;
+        summary.is_verified =
+            summary.is_verified || !unverified::may_be_spoiled(location, &shards)?;
         let mut backup = Self { summary, shards };
         let (start, position) = (backup.start(), backup.summary.position);
         ensure!(
@@ -79,7 +82,9 @@ impl Backup {
 
     /// The cluster had forgotten the history before this position when it was first backed up.
     fn start(&self) -> Position {
-        self.shards.iter().map(|shard| shard.start).max().unwrap_or_default()
+        // A later run may have brought a base to a backup that is finished, and empty.
+        let shards = self.shards.iter().filter(|_| self.summary.position > Position::ZERO);
+        shards.map(|shard| shard.start).max().unwrap_or_default()
     }
 
     /// The last position that any shard has.
@@ -118,6 +123,12 @@ impl Backup {
                  back to older disks: restore another backup, or go no further with --at {last}"
             );
         }
+        ensure!(
+            self.summary.is_verified || through == Position::ZERO,
+            "the backup is unverified: release 0.2.0 wrote it, and may have spoiled it. Run this \
+             build's `backup` into it once. If its cluster is gone, and never ran `reshard --archive` \
+             after a retention had deleted history, restore it with --vouch"
+        );
         let gaps = self.gaps(through.max(Position(1)))?;
         let lead = gaps.first().filter(|gap| gap.start == Position(1));
         let entry_after = |end: Position| Timeline::floor_under(end.next()).next();

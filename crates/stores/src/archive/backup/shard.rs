@@ -8,7 +8,7 @@ use std::sync::{Arc, Mutex};
 
 use anyhow::{Context, Result, ensure};
 use bytes::Bytes;
-use meridian_model::{Buckets, Position};
+use meridian_model::{Buckets, Position, Timeline};
 
 use super::{BackupSummary, Location};
 use crate::archive::blob_store::{BlobStore, damaged};
@@ -26,6 +26,8 @@ pub(super) struct SavedShard {
     /// The first position whose state it has, and the one that it is saved through.
     pub(super) start: Position,
     pub(super) end: Position,
+    /// That of `end`.
+    pub(super) timeline: Timeline,
     pub(super) objects: Vec<Arc<ObjectMeta>>,
     /// That of the last manifest that was read. Any has all the marks through `end`.
     pub(super) dates: Mutex<DateIndex>,
@@ -71,6 +73,7 @@ impl SavedShard {
             buckets,
             start: forgotten.through,
             end,
+            timeline: mark.hash.timeline,
             objects,
             dates: dates.into(),
             is_readable_in_place: true,

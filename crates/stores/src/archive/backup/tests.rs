@@ -9,7 +9,8 @@ use std::time::Duration;
 
 use meridian_model::query::{Query, QueryAnswer};
 use meridian_model::{
-    Attributes, ClusterId, FoldNumber, FormerLog, RequestId, Restore, StoreKind, ValueRef, Write,
+    Attributes, ClusterId, FoldNumber, FormerLog, LogId, RequestId, Restore, StoreKind, ValueRef,
+    Write,
 };
 use meridian_protocol::records::FeedBatch;
 use rand::{RngExt, SeedableRng};
@@ -74,6 +75,7 @@ fn write_backup(folder: &Path, shards: u16, folds: u64) -> Vec<Arc<dyn Store>> {
         shards,
         attributes,
         mixed_after: None,
+        is_verified: true,
         caveats: Default::default(),
     };
     summary.write(&location).unwrap();
@@ -347,6 +349,24 @@ fn a_first_backup_goes_on_from_the_middle_of_a_trimmed_base() {
     }
 }
 
+// Known issue: trimmed-backup-starts-over.
+#[test]
+#[should_panic(expected = "the base starts over")]
+fn it_goes_on_though_the_donor_has_trimmed_again() {
+    let folder = tempfile::tempdir().unwrap();
+    let shard = |nth| Location::Folder(folder.path().into()).shard(nth);
+    write_backup(folder.path(), 1, 9);
+    let donor = shard(0).open_archive(&spec(0, 1)).unwrap();
+    let trim = |at| Arc::make_mut(&mut crate::lock(&donor.live).saved).forgotten.through = at;
+    trim(Position(8_040));
+    pull_part(&donor, &shard(1), |chunks| chunks / 2).unwrap();
+    trim(Position(9_040));
+    let writer = ShardWriter::open(&shard(1), &spec(0, 1)).unwrap();
+    let rest = donor.backup_after(writer.saved().position, writer.base_part()).unwrap();
+    let continuation = writer.continuation(&rest.unwrap().next_chunk().unwrap()).unwrap();
+    assert!(continuation == Continuation::Checked, "the base starts over");
+}
+
 /// A backup whose folds have these marks, and no writes.
 fn backup_of_marks(folder: &Path, marks: &[DateMark]) -> Backup {
     let store = write_backup(folder, 1, 1).remove(0);
@@ -430,29 +450,57 @@ fn a_merge_that_left_no_shard_over_is_found_unless_this_build_began_the_backup()
     open(folder.path()).unwrap();
 }
 
-// Known issue: resumed-backup-drops-a-shard.
-#[test]
-#[should_panic(expected = "it lacks entities")]
-fn so_is_one_of_a_few_entities() {
-    assert!(merged_backup(tempfile::tempdir().unwrap().path(), 60).is_err(), "it lacks entities");
+/// As if release 0.2.0 had finished the last run.
+fn check_unverified(folder: &Path) -> Result<()> {
+    rewrite_summary(folder, |it| BackupSummary { is_verified: false, ..it });
+    open(folder)?.check(drop)
 }
 
-// Known issue: old-mixed-backup-passes-check.
 #[test]
-#[should_panic(expected = "it mixes two branches")]
+fn so_is_one_of_a_few_entities() {
+    let folder = tempfile::tempdir().unwrap();
+    merged_backup(folder.path(), 60).unwrap();
+    let refusal = check_unverified(folder.path()).expect_err("it lacks entities");
+    assert!(refusal.to_string().contains("unverified"), "{refusal}");
+}
+
+/// Saves one more fold, of the timeline with this number.
+fn extend_on(timeline: u64, store: &dyn Store, number: u64) {
+    let mut batch = fold(number, store.applied().position, Buckets::ALL);
+    (batch.hash.log, batch.hash.timeline) = (Some(LogId(1)), Timeline(timeline));
+    store.apply(store.applied().fold.next(), &[batch]).unwrap();
+    store.save().unwrap();
+}
+
+#[test]
 fn a_check_finds_that_a_shard_with_no_checksum_was_extended_from_another_branch() {
     let [backup, cluster] = [(); 2].map(|()| tempfile::tempdir().unwrap());
-    write_backup(backup.path(), 1, 3);
+    extend_on(1, &*write_backup(backup.path(), 1, 2)[0], 3);
+    let (log, position) = (Some(LogId(1)), Position(3_040));
+    rewrite_summary(backup.path(), |it| BackupSummary { log, position, ..it });
+    check_unverified(backup.path()).expect("one timeline is one branch");
+
     write_backup(cluster.path(), 1, 2);
     let [to, from] = [&backup, &cluster].map(|it| Location::Folder(it.path().into()).shard(0));
     let donor = from.open_archive(&spec(0, 1)).unwrap();
-    let other = FeedBatch { entries: Vec::new(), ..fold(3, Position(2_040), Buckets::ALL) };
-    donor.apply(FoldNumber(3), &[other]).unwrap();
-    extend(&donor, 4..=4, Buckets::ALL);
+    extend_on(2, &donor, 4);
     Arc::make_mut(&mut crate::lock(&donor.live).saved).forgotten.is_uncounted = true;
     pull(&donor, &to).unwrap();
     rewrite_summary(backup.path(), |it| BackupSummary { position: Position(4_040), ..it });
-    assert!(open(backup.path()).unwrap().check(drop).is_err(), "it mixes two branches");
+    let refusal = check_unverified(backup.path()).expect_err("it mixes two branches");
+    assert!(refusal.to_string().contains("unverified"), "{refusal}");
+}
+
+#[test]
+fn a_run_that_ends_inside_a_trimmed_base_leaves_an_empty_backup_whole() {
+    let [backup, cluster] = [(); 2].map(|()| tempfile::tempdir().unwrap());
+    write_backup(backup.path(), 1, 0);
+    write_backup(cluster.path(), 1, 9);
+    let [to, from] = [&backup, &cluster].map(|it| Location::Folder(it.path().into()).shard(0));
+    let donor = from.open_archive(&spec(0, 1)).unwrap();
+    Arc::make_mut(&mut crate::lock(&donor.live).saved).forgotten.through = Position(8_040);
+    pull_part(&donor, &to, |chunks| chunks / 2).unwrap();
+    open(backup.path()).unwrap().check(drop).unwrap();
 }
 
 #[test]

@@ -99,6 +99,7 @@ pub(super) fn open(location: &Location) -> Result<Option<Backup>> {
         shards: count,
         attributes,
         mixed_after: None,
+        is_verified: true,
         caveats: Default::default(),
     };
     Ok(Some(Backup { summary, shards }))
@@ -129,6 +130,7 @@ fn open_shard(location: &Location, buckets: Buckets) -> Result<SavedShard> {
         buckets,
         start: Position::ZERO,
         end: manifest.saved.position,
+        timeline: Default::default(),
         objects: objects.into_iter().chain(manifest.objects).map(convert).collect(),
         dates: Default::default(),
         is_readable_in_place: false,
