@@ -1,4 +1,5 @@
 //! Repeats a transaction's old searches, which could leave the conflict window before their verdict.
+//! So it does with those whose hits are so large that the certifier could not check rewrites of them.
 //!
 //! They are taken one at a time, oldest first. The index gives the hits at a fresh position, and the
 //! key-value store the last write of each entity that differs. As with a [pre-read](super::pre_read),
@@ -21,6 +22,9 @@ use super::{Freshness, Gateway, Task, TaskResult, TaskStage, pre_read, searches}
 const MOST_HITS: u32 = 2 * limits::TRANSACTION_HITS as u32;
 /// For one transaction. A repeat may itself grow old while the stores are slow.
 pub(super) const MOST_REPEATS: u8 = 2 * limits::TRANSACTION_SEARCHES as u8;
+/// The certifier charges for each hit that has been written again, even with the same value. A
+/// transaction's searches are not repeated for that if each has at most this many bytes of hits.
+const MOST_UNREPEATED_BYTES: usize = (4 << 20) / limits::TRANSACTION_SEARCHES;
 
 /// What is being asked about one of a transaction's searches.
 #[derive(Clone, Copy)]
@@ -41,13 +45,21 @@ impl Task {
     }
 }
 
+pub(super) fn has_unrepeated_large_hits(search: &SearchRead) -> bool {
+    let bytes = search.hits.len() * search.equals.size();
+    search.recheck.is_none() && bytes > MOST_UNREPEATED_BYTES
+}
+
 impl Gateway {
     /// `None` if the task has no search that should and can be repeated.
     pub(super) fn plan_repeat(&self, task: &Task) -> Option<Planned> {
         let Call::Transact { transaction, .. } = &task.call else { return None };
         let all = transaction.searches.iter().enumerate();
-        let (nth, oldest) = all.clone().min_by_key(|(_, search)| search.checked_through())?;
-        if task.repeats_left == 0 || oldest.checked_through() >= self.view.fresh_from() {
+        let due = all.clone().filter(|(_, search)| {
+            search.checked_through() < self.view.fresh_from() || has_unrepeated_large_hits(search)
+        });
+        let (nth, oldest) = due.min_by_key(|(_, search)| search.checked_through())?;
+        if task.repeats_left == 0 {
             return None;
         }
         // Each list may hold megabytes, and together they must stay within what the log can reserve.

@@ -10,9 +10,9 @@ use smallvec::SmallVec;
 use super::pages::{PageCursor, ResumePoint};
 use super::queries::{QueryOwner, QueryTarget, first_budget};
 use super::reading::{self, Planned, ReadPlan, ShardParts};
-use super::searches;
 use super::timeouts::no_events;
 use super::{Freshness, Gateway, PendingRead, Task, TaskResult, TaskStage, pre_read, unavailable};
+use super::{old_searches, searches};
 
 impl Gateway {
     /// Asks the stores at `at`, or goes straight to the log.
@@ -125,6 +125,11 @@ impl Gateway {
                 None
             }
             Call::Transact { .. } if task.needs_latest => return None,
+            Call::Transact { transaction, .. }
+                if transaction.searches.iter().any(old_searches::has_unrepeated_large_hits) =>
+            {
+                return None;
+            }
             // If the head has just leapt, a pre-read from a moment ago could already have expired.
             Call::Transact { transaction, .. } => {
                 transaction.positions().chain([self.view.fresh_from()]).max()
