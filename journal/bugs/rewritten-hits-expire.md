@@ -6,8 +6,15 @@ An independent test of verdicts rewrote 1,000 hits with the same value of 9 KB. 
 ## Cause
 Each suspect's last write is charged as copied before it is known to be a conflict, and 8 MiB of those end the check.
 
+## Fix
+A gateway [repeats a search](../../crates/roles/src/gateway/old_searches.rs) whose hits come to over 256 KiB of its value, as it does an old one. The certifier then looks only at the writes after that. No rule for verdicts changes.
+
 ## Not fixed yet
-Charging only conflicts is a small change. But it changes verdicts, so it must begin at one fold on every certifier, with the old rule kept for older folds. That was not built.
+8 MiB of rewrites that come between the repeat and the verdict still end the check. Charging only conflicts would mend that. But it changes verdicts, so it must begin at one fold on every certifier, and a fold does not say its edition.
 
 ## Test
-`large_hits_that_are_written_again_with_the_same_value_are_no_conflict`, in `crates/certifier/tests/stories/searches.rs`. It is expected to fail.
+`a_fresh_search_is_repeated_at_the_head_only_if_its_hits_are_large`, in `crates/roles/tests/gateway/heavy.rs`.
+`large_hits_that_are_written_again_with_the_same_value_are_no_conflict`, in `crates/certifier/tests/stories/searches.rs`, is expected to fail.
+
+## Cost
+Such a transaction waits for the index, and for one more search.
