@@ -6,7 +6,7 @@
 use std::time::Duration;
 
 use meridian_model::api::{Code, Error};
-use meridian_model::{Caveats, Edition, FormerLog, Instant, Position, Restore};
+use meridian_model::{Caveats, Edition, FormerLog, Instant, LogTime, Position, Restore};
 use meridian_protocol::{Effect, Message, SendTo};
 
 use super::{Gateway, Task};
@@ -16,24 +16,40 @@ use crate::hubs_of;
 const ASK_AGAIN: Duration = Duration::from_secs(1);
 
 pub(super) enum FormerLogFetch {
-    Due(Instant),
+    /// No hub has told of a restore.
+    Idle,
+    Due {
+        ask_at: Instant,
+        /// The restore was no later than this.
+        restored_by: LogTime,
+    },
     Done(FormerLog),
 }
 
 impl FormerLogFetch {
     pub(super) fn get(&self) -> Option<&FormerLog> {
         match self {
-            Self::Due(_) => None,
+            Self::Idle | Self::Due { .. } => None,
             Self::Done(log) => Some(log),
         }
     }
 }
 
 impl Gateway {
+    /// A restore under edition 1 leaves none, and a hub of 0.2.0 must not be asked.
+    fn may_ask_for_former_log(&self) -> bool {
+        self.cluster.editions().written >= Edition::SECOND
+    }
+
+    /// An emptied node has the cluster file's edition, so an early one counts only once it is confirmed.
     fn lacks_former_log(&self) -> bool {
+        let restored_by = match self.view.former_log {
+            FormerLogFetch::Idle => self.view.time(),
+            FormerLogFetch::Due { restored_by, .. } => restored_by,
+            FormerLogFetch::Done(_) => return false,
+        };
         self.view.restore().is_some()
-            && self.view.former_log.get().is_none()
-            && self.cluster.editions().written >= Edition::SECOND
+            && (self.may_ask_for_former_log() || self.confirmed_through < restored_by)
     }
 
     pub(super) fn caveats(&self) -> Option<Caveats> {
@@ -44,10 +60,15 @@ impl Gateway {
     }
 
     pub(super) fn fetch_former_log(&mut self, now: Instant, effects: &mut Vec<Effect>) {
-        if self.lacks_former_log()
-            && matches!(self.view.former_log, FormerLogFetch::Due(at) if at <= now)
+        if matches!(self.view.former_log, FormerLogFetch::Idle) && self.view.restore().is_some() {
+            self.view.former_log =
+                FormerLogFetch::Due { ask_at: now, restored_by: self.view.time() };
+        }
+        if self.may_ask_for_former_log()
+            && let FormerLogFetch::Due { ask_at, .. } = &mut self.view.former_log
+            && *ask_at <= now
         {
-            self.view.former_log = FormerLogFetch::Due(now + ASK_AGAIN);
+            *ask_at = now + ASK_AGAIN;
             hubs_of(&self.cluster, self.me.region())
                 .for_each(|hub| effects.send(hub, Message::AskFormerLog));
         }

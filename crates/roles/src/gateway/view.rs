@@ -78,7 +78,7 @@ impl RegionState {
             home: Origin::first(home),
             progress: Default::default(),
             branch: Branch::default(),
-            former_log: FormerLogFetch::Due(Instant::ZERO),
+            former_log: FormerLogFetch::Idle,
             trail: VecDeque::new(),
             acked: Position::ZERO,
             health: RegionHealth::Starting,
