@@ -13,6 +13,7 @@ use serde_json::json;
 
 use crate::attributes::AttributeArgs;
 use crate::backup::byte_counter;
+use crate::changes::name_obstacles;
 use crate::context::{Exit, GlobalArgs, block_on};
 use crate::{output, start};
 
@@ -87,6 +88,7 @@ fn fill(cluster: &Arc<Cluster>, backup: &Arc<Backup>, history: RestoredHistory) 
             "warning: {name:?} was transactional, and is not in this cluster"
         ));
     }
+    name_obstacles(cluster);
     let bar = byte_counter("sending");
     bar.set_message(format!("sending up to {}", HumanBytes(backup.bytes())));
     let progress = |step| match step {

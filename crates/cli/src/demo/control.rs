@@ -34,8 +34,9 @@ pub(crate) async fn run(context: &GlobalArgs, fault: Option<FaultArgs>) -> Resul
 
     let (mut listed, mut text) = (Vec::new(), String::new());
     for InjectedFault { kind, target, nodes, .. } in &faults {
-        let nodes: Vec<&str> =
-            nodes.iter().map(|node| cluster.nodes()[*node].name.as_str()).collect();
+        // The demo may know of a later configuration.
+        let name = |node: &usize| cluster.nodes().get(*node).map_or("a new node", |it| &it.name);
+        let nodes = Vec::from_iter(nodes.iter().map(name));
         let verb = if is_heal { "Healed" } else { "Started" };
         text += &format!("{verb} {kind} {target}, on {}.\n", nodes.join(", "));
         listed.push(json!({"kind": kind, "target": target, "nodes": nodes}));

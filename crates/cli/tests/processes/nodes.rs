@@ -206,6 +206,15 @@ async fn a_spare_is_ready_and_sends_callers_elsewhere() {
 }
 
 #[tokio::test]
+async fn a_fault_hits_a_node_that_its_command_has_not_heard_of() {
+    let (demo, (machine, _ports)) = (DemoProcess::with("--idle"), free_machine());
+    complete(demo.root.path(), &format!("node add east={machine} --spare")).await;
+    std::fs::remove_file(demo.path("cluster.latest.json")).unwrap();
+    demo.fault("pause all");
+    assert_eq!(demo.fault("cut east"), ["east-1", "east-2", "east-3", "a new node"]);
+}
+
+#[tokio::test]
 async fn a_spare_that_is_given_a_share_gets_a_gateway_too() {
     let (demo, (machine, _ports)) = (DemoProcess::with("--idle"), free_machine());
     complete(demo.root.path(), &format!("node add east={machine} --spare")).await;
