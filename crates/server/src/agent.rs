@@ -46,7 +46,7 @@ pub(crate) async fn run(supervisor: &mut Supervisor, repair_after: Duration) -> 
             roles: roles.clone(),
             leftovers: supervisor.leftovers().await?,
             disk: lock(&admin.disk_use).clone(),
-            certified_names: keyring.and_then(|it| it.status().certified_names),
+            balancer_names: keyring.and_then(|it| it.status().balancer_names),
             ..NodeReport::default()
         };
         let retries_saving = !supervisor.is_saved && now >= agent.wake_at();

@@ -83,6 +83,13 @@ impl Situation<'_> {
         let report = self.census.role(self.cluster, store);
         self.is_out_of_room(store) && report.is_some_and(|it| it.kept > FoldNumber::ZERO)
     }
+
+    /// Whether an old set may make room for this copy. One that could not be replayed must be known to be whole.
+    pub(crate) fn may_make_room_for(&self, store: Peer) -> bool {
+        let is_whole = self.census.role(self.cluster, store).is_some_and(|it| it.continues_in_log);
+        let is_replayable = matches!(store, Peer::Store { kind, .. } if kind.is_replayable());
+        self.lacks_only_room(store) && (is_replayable || is_whole)
+    }
 }
 
 impl StageWatch {

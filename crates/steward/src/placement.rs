@@ -22,8 +22,8 @@ const MOST_COPIES_PER_NODE: u32 = 64;
 pub struct Placement {
     pub cluster: Cluster,
     pub changes: Vec<Change>,
-    /// How many names each node's certificate has, if it says. `None` while that may be out of date.
-    pub certified_names: BTreeMap<usize, Option<usize>>,
+    /// Those in each node's certificate, if it says. `None` while that may be out of date.
+    pub balancer_names: BTreeMap<usize, Option<BTreeSet<String>>>,
     /// The nodes that are given no role.
     absent: BTreeSet<usize>,
     spare_bytes: BTreeMap<usize, u64>,
@@ -50,7 +50,7 @@ impl Placement {
         Self {
             cluster: cluster.clone(),
             changes: Vec::new(),
-            certified_names: BTreeMap::new(),
+            balancer_names: BTreeMap::new(),
             absent,
             spare_bytes,
             sizes,
@@ -90,7 +90,10 @@ impl Placement {
                 let (is_taken, load) = (self.is_hubs_own(*to), self.load(*to, weight(role)));
                 (self.gives_up_a_zone(role, *to), is_taken, self.shares_zone(role, *to), load)
             });
-            targets.sort_by_cached_key(|to| !has_data(role) && self.lacks_balancer_names(*to));
+            if !has_data(role) {
+                let names = |to: &usize| self.balancer_names.get(to)?.as_ref().map(BTreeSet::len);
+                targets.sort_by_key(|to| (self.lacks_balancer_names(*to), names(to) == Some(0)));
+            }
             let queued = self.queue(role, &targets);
             outcome = outcome.and(if has_data(role) { queued } else { Ok(()) });
         }
@@ -316,11 +319,20 @@ impl Placement {
         })
     }
 
-    /// A certificate has all of those or none, and only a gateway's or a spare's is given them.
+    /// Only a gateway's or a spare's certificate is given those. A name that one gateway has among several
+    /// is no balancer's, since a balancer dials them in turn.
     fn lacks_balancer_names(&self, node: usize) -> bool {
-        self.certified_names
-            .get(&node)
-            .is_some_and(|own| own.is_none() || self.certified_names.values().any(|it| it > own))
+        let has_gateway =
+            |node: usize| self.cluster.nodes()[node].roles.contains(&RoleName::Gateway);
+        let gateways = self.balancer_names.iter().filter(|(node, _)| has_gateway(**node));
+        let gateways = Vec::from_iter(gateways.filter_map(|(_, names)| names.as_ref()));
+        let is_shared = |name: &&String| {
+            gateways.iter().filter(|it| it.contains(*name)).count() >= gateways.len().min(2)
+        };
+        let mut wanted = gateways.iter().copied().flatten().filter(is_shared);
+        self.balancer_names.get(&node).is_some_and(|own| {
+            own.as_ref().is_none_or(|own| wanted.any(|name| !own.contains(name)))
+        })
     }
 
     /// Whether a hub has the node to itself, as it does so that nothing delays a verdict.

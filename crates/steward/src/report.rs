@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use meridian_model::cluster::{RoleName, Version};
 use meridian_model::{FoldNumber, Index, Peer};
-use meridian_protocol::status::{LoggedConfiguration, Status};
+use meridian_protocol::status::{LogCheck, LoggedConfiguration, Status};
 use meridian_protocol::{RegionHealth, ReplicaState};
 use serde::{Deserialize, Serialize};
 
@@ -21,8 +21,8 @@ pub struct NodeReport {
     /// The folders of roles that it does not run.
     pub leftovers: BTreeSet<RoleName>,
     pub disk: Option<DiskUse>,
-    /// How many names its certificate has, if that is known.
-    pub certified_names: Option<usize>,
+    /// Those that its certificate has, if that is known.
+    pub balancer_names: Option<BTreeSet<String>>,
     /// From a hub's node: the nodes that do not answer it, and for how long they have not.
     pub silences: BTreeMap<usize, Duration>,
 }
@@ -39,6 +39,10 @@ pub struct RoleReport {
     pub peer: Peer,
     /// See [`Status::is_refilled`].
     pub is_refilled: bool,
+    /// It is a store that has saved something, and whose log has vouched for it. So it is whole but for
+    /// what the log still has, though it may have stopped for want of room, and never count as refilled.
+    #[serde(default)]
+    pub continues_in_log: bool,
     /// It is a replica that has yet to join its group.
     pub is_empty: bool,
     /// It is superseded, or is empty and does not stand in.
@@ -80,6 +84,8 @@ impl RoleReport {
         Self {
             peer,
             is_refilled: status.is_refilled(),
+            continues_in_log: matches!(status, Status::Store(it)
+                if it.saved.fold > FoldNumber::ZERO && it.log_check == LogCheck::Confirmed),
             is_empty: status.groups().any(|group| group.replica_state == ReplicaState::Empty),
             lacks_a_vote: status.groups().any(|it| {
                 matches!(it.replica_state, ReplicaState::Empty | ReplicaState::Superseded)

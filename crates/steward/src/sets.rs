@@ -108,9 +108,9 @@ fn is_excused_from_saving(
         let mut copies = cluster.holders(heir.peer.region(), shard);
         copies.any(|copy| census.role(cluster, copy).is_some_and(is_past_old))
     };
-    matches!(heir.peer, Peer::Store { kind, .. } if kind.is_replayable())
-        && at.lacks_only_room(heir.peer)
-        && (is_past_old(heir) || cluster.serving(StoreKind::Archive).roles().all(is_archived))
+    let could_replay = !matches!(heir.peer, Peer::Store { kind: StoreKind::Archive, .. })
+        && cluster.serving(StoreKind::Archive).roles().all(is_archived);
+    at.may_make_room_for(heir.peer) && (is_past_old(heir) || could_replay)
 }
 
 /// Whether some shard is known to have no whole copy in the region.

@@ -71,11 +71,10 @@ impl Steward {
         let mut plan = Placement::new(at.cluster, at.census.silences().into_keys(), disks);
         // Certificates may have been renewed just before this change.
         let are_current = at.census.all_report(|_, it| it.version == at.cluster.version());
-        let names = at
-            .census
-            .last_reports()
-            .filter_map(|(node, it)| Some((node, are_current.then_some(it.certified_names?))));
-        plan.certified_names = names.collect();
+        let names = at.census.last_reports().filter_map(|(node, it)| {
+            Some((node, are_current.then_some(it.balancer_names.clone()?)))
+        });
+        plan.balancer_names = names.collect();
         let recalling_since = self.recalling_since.take().unwrap_or(at.now);
         self.stalls.retain(|_, since| at.now - *since < at.repair_after);
         for stage in &mut self.stages {
@@ -232,9 +231,7 @@ fn order_discards(at: Situation<'_>, region: Region, orders: &mut Vec<(usize, No
             };
             let gone = cluster.set_of(role).filter(|set| set.stage == SetStage::Gone);
             let is_whole = |peer| {
-                census.is_refilled(cluster, peer)
-                    || (gone.is_some_and(|set| set.kind.is_replayable())
-                        && at.lacks_only_room(peer))
+                census.is_refilled(cluster, peer) || (gone.is_some() && at.may_make_room_for(peer))
             };
             let heirs = match gone {
                 Some(gone) => Vec::from_iter(cluster.serving(gone.kind).roles()),

@@ -110,25 +110,37 @@ fn only_a_repair_leaves_a_shard_in_fewer_zones() {
     assert_eq!(Placement::new(&cluster, [b1], []).bequeath(b1, a2), Ok(()));
 }
 
+/// The spare that a leaving node's gateway goes to. Each node's certificate has a name for each letter.
+fn heir_of_a_gateway(names: &[(usize, &str)], absent: &[usize]) -> Option<usize> {
+    let mut plan = Placement::new(&with_spares(2), absent.iter().copied(), []);
+    let [name, api, peer, region] = ["leaver", "api", "peer", "east"].map(String::from);
+    let roles = vec![RoleName::Gateway];
+    let leaver = NodeConfig { name, api, peer, region, roles, ..NodeConfig::default() };
+    plan.apply(Change::Admit(leaver.into())).unwrap();
+    let names =
+        names.iter().map(|(node, it)| (*node, Some(it.chars().map(String::from).collect())));
+    plan.balancer_names = names.collect();
+    plan.evacuate(SPARE + 2).unwrap();
+    plan.cluster.moves().first().map(|it| it.to)
+}
+
 #[test]
 fn a_gateway_goes_to_a_node_without_the_balancers_names_only_if_it_is_the_last() {
-    let target = |names: [usize; 2], absent: &[usize]| {
-        let mut plan = Placement::new(&with_spares(2), absent.iter().copied(), []);
-        let [name, api, peer, region] = ["leaver", "api", "peer", "east"].map(String::from);
-        let roles = vec![RoleName::Gateway];
-        let leaver = NodeConfig { name, api, peer, region, roles, ..NodeConfig::default() };
-        plan.apply(Change::Admit(leaver.into())).unwrap();
-        plan.certified_names = [(0, 3), (SPARE, names[0]), (SPARE + 1, names[1])]
-            .map(|(node, count)| (node, Some(count)))
-            .into();
-        plan.evacuate(SPARE + 2).unwrap();
-        plan.cluster.moves().first().map(|it| it.to)
+    let target = |[first, second]: [&str; 2], absent: &[usize]| {
+        heir_of_a_gateway(&[(0, "a"), (SPARE, first), (SPARE + 1, second)], absent)
     };
     assert_eq!(
-        [[3, 2], [2, 3], [2, 2]].map(|it| target(it, &[])),
+        [["a", ""], ["", "a"], ["", ""]].map(|it| target(it, &[])),
         [Some(SPARE), Some(SPARE + 1), None]
     );
-    assert!(target([2, 2], &[0, 1, 2]).is_some());
+    assert!(target(["", ""], &[0, 1, 2]).is_some());
+    assert_eq!(heir_of_a_gateway(&[(SPARE, ""), (SPARE + 1, "a")], &[0, 1, 2]), Some(SPARE + 1));
+}
+
+#[test]
+fn a_gateway_is_placed_by_the_names_that_gateways_share_and_not_by_their_count() {
+    let names = [(0, "axy"), (1, "a"), (SPARE, "bcd"), (SPARE + 1, "a")];
+    assert_eq!(heir_of_a_gateway(&names, &[]), Some(SPARE + 1));
 }
 
 fn situation<'a>(now: Instant, cluster: &'a Cluster, census: &'a Census) -> Situation<'a> {
@@ -219,6 +231,7 @@ pub(crate) fn running(peer: Peer, is_refilled: bool) -> RoleReport {
     RoleReport {
         peer,
         is_refilled,
+        continues_in_log: is_refilled,
         is_empty,
         lacks_a_vote,
         is_isolated,

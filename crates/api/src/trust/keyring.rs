@@ -1,7 +1,7 @@
 //! A running node's secrets. They are read again when their files change, so that renewing,
 //! revoking and rotating need no restart. Files that are inconsistent are ignored.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::io;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 use std::sync::{Arc, Mutex};
@@ -62,8 +62,8 @@ pub struct KeyringStatus {
     pub fingerprint: String,
     /// Its certificate, or the root that signed it, has under 30 days left.
     pub expires_soon: bool,
-    /// How many names its certificate has. Those past its own two are balancers'. 0.2.0 does not say.
-    pub certified_names: Option<usize>,
+    /// A hash of each name in its certificate, past its own two. 0.2.0 does not say.
+    pub balancer_names: Option<BTreeSet<String>>,
 }
 
 struct LoadedKeys {
@@ -171,7 +171,7 @@ impl Keyring {
         KeyringStatus {
             fingerprint: keys.fingerprint.clone(),
             expires_soon: self.expires_soon.load(Ordering::Relaxed),
-            certified_names: count_names(&keys.certificate),
+            balancer_names: balancer_names(&keys.certificate),
         }
     }
 
@@ -353,14 +353,14 @@ fn is_root_expired(root: &CertificateDer<'static>, time: SystemTime) -> bool {
     )
 }
 
-/// Counts the subject's alternative names, which rustls can check but not list.
-fn count_names(certificate: &[u8]) -> Option<usize> {
+/// From the subject's alternative names, which rustls can check but not list.
+fn balancer_names(certificate: &[u8]) -> Option<BTreeSet<String>> {
     const EXTENSION_ID: [u8; 5] = [0x06, 3, 0x55, 0x1d, 0x11];
     const CRITICAL: [u8; 3] = [0x01, 1, 0xff];
     let at = certificate.windows(EXTENSION_ID.len()).position(|it| it == EXTENSION_ID)?;
     let extension = &certificate[at + EXTENSION_ID.len()..];
     let value = der_elements(extension.strip_prefix(&CRITICAL).unwrap_or(extension)).next()?;
-    Some(der_elements(der_elements(value).next()?).count())
+    Some(der_elements(der_elements(value).next()?).skip(2).map(tls::fingerprint).collect())
 }
 
 /// The contents of each, as far as they are whole.

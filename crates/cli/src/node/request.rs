@@ -55,9 +55,9 @@ impl NodeRequest {
         let mut plan = Placement::new(&cluster, absent, stated.chain(status.disks()));
         plan.changes = admissions;
         let names = status.nodes.iter().enumerate().filter_map(|(node, it)| {
-            Some((node, Some(it.as_ref().ok()?.secrets.as_ref()?.certified_names?)))
+            Some((node, Some(it.as_ref().ok()?.secrets.as_ref()?.balancer_names.clone()?)))
         });
-        plan.certified_names = names.collect();
+        plan.balancer_names = names.collect();
         if self.fills {
             for &node in &new {
                 // It is refused if the node has one, and before an upgrade is finished.

@@ -238,44 +238,63 @@ fn a_node_that_cannot_report_is_told_to_delete_an_abandoned_archive_only_beside_
     }
 }
 
+/// Whether the old set goes, and its folders, just after a switch. The copies have saved so many folds:
+/// the old ones, the new ones, and the archives of another kind's switch.
+fn makes_room(
+    kind: StoreKind,
+    (spare_bytes, continues_in_log): (u64, bool),
+    [old_kept, new_kept, archived]: [u64; 3],
+) -> bool {
+    let (mut east, _) = Stewarded::building(&with_spares(0), kind);
+    let old = east.cluster.serving(kind).clone();
+    east.pass(Duration::from_secs(1), &[], |_| ());
+    assert_eq!(east.cluster.retiring(kind).count(), 1);
+    for is_left_over in [false, true] {
+        east.pass(Duration::from_secs(10), &[], |report| {
+            report.disk = Some(DiskUse { spare_bytes, ..DiskUse::default() });
+            report.leftovers.extend(old.roles().filter(|_| is_left_over));
+            for it in &mut report.roles {
+                let kept = match it.peer {
+                    peer if old.has(peer) => old_kept,
+                    Peer::Store { kind: its, .. } if its == kind => new_kept,
+                    _ => archived,
+                };
+                (it.kept, it.is_refilled) = (FoldNumber(kept), it.peer.lane().is_some());
+                it.continues_in_log = continues_in_log;
+            }
+        });
+    }
+    let has_gone = east.cluster.changing_sets().count() == 0;
+    assert_eq!(has_gone, !east.discarded.is_empty());
+    has_gone
+}
+
 #[test]
 fn old_shards_make_room_for_new_ones_that_cannot_save_unless_they_alone_have_saved_more() {
-    for (spare_bytes, [old_kept, new_kept, archived], goes) in
+    for (spare_bytes, kept, goes) in
         [(0, [5, 5, 1], true), (0, [5, 4, 5], true), (0, [5, 4, 4], false), (1, [5, 5, 5], false)]
     {
-        let (mut east, _) = Stewarded::building(&with_spares(0), StoreKind::Kv);
-        let old = east.cluster.serving(StoreKind::Kv).clone();
-        east.pass(Duration::from_secs(1), &[], |_| ());
-        assert_eq!(east.cluster.retiring(StoreKind::Kv).count(), 1);
-        for is_left_over in [false, true] {
-            east.pass(Duration::from_secs(10), &[], |report| {
-                report.disk = Some(DiskUse { spare_bytes, ..DiskUse::default() });
-                report.leftovers.extend(old.roles().filter(|_| is_left_over));
-                for it in &mut report.roles {
-                    let kept = match it.peer {
-                        Peer::Store { kind: StoreKind::Archive, .. } => archived,
-                        peer if old.has(peer) => old_kept,
-                        _ => new_kept,
-                    };
-                    (it.kept, it.is_refilled) = (FoldNumber(kept), it.peer.lane().is_some());
-                }
-            });
+        for (kind, is_whole) in [(StoreKind::Kv, false), (StoreKind::Stream, true)] {
+            let found = makes_room(kind, (spare_bytes, is_whole), kept);
+            assert_eq!(found, goes, "{kind} {spare_bytes} {kept:?}");
         }
-        let outcome = (east.cluster.changing_sets().count() == 0, !east.discarded.is_empty());
-        assert_eq!(outcome, (goes, goes), "{spare_bytes} {new_kept} {archived}");
+    }
+}
+
+#[test]
+fn an_old_archive_makes_room_for_a_new_one_that_cannot_save() {
+    assert!(makes_room(StoreKind::Archive, (0, true), [5, 5, 0]), "it keeps the disk full");
+    for kind in [StoreKind::Archive, StoreKind::Stream] {
+        assert!(!makes_room(kind, (0, false), [5, 5, 5]), "no log has vouched for the new {kind}");
     }
 }
 
 // Known issue: retired-shards-keep-a-disk-full.
 #[test]
 #[should_panic(expected = "the old archive keeps the disk full")]
-fn an_old_archive_makes_room_for_a_new_one_that_cannot_save() {
-    let (mut east, _) = Stewarded::building(&with_spares(0), StoreKind::Archive);
-    east.pass(10 * REPAIR_AFTER, &[], |report| {
-        report.disk = Some(DiskUse::default());
-        report.roles.iter_mut().for_each(|it| it.kept = FoldNumber(1));
-    });
-    assert_eq!(east.cluster.changing_sets().count(), 0, "the old archive keeps the disk full");
+fn and_so_does_one_that_was_the_last_to_save() {
+    let has_gone = makes_room(StoreKind::Archive, (0, true), [5, 4, 0]);
+    assert!(has_gone, "the old archive keeps the disk full");
 }
 
 #[test]
