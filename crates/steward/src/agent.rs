@@ -85,6 +85,9 @@ pub struct Agent {
     /// At the last step.
     version: Version,
     witnesses: Witnesses,
+    /// The nodes that the last [doubtful](News::Doubtful) configuration waited for, and when it came.
+    awaited: (Instant, Vec<usize>),
+    impasses: Vec<Impasse>,
     confirmation: Confirmation,
     is_confirmed: bool,
     last_polled: Instant,
@@ -103,6 +106,8 @@ impl Agent {
             steward,
             version: Version::default(),
             witnesses: Witnesses::default(),
+            awaited: (now, Vec::new()),
+            impasses: Vec::new(),
             confirmation: Confirmation::default(),
             is_confirmed: false,
             last_polled: now,
@@ -148,6 +153,7 @@ impl Agent {
             self.prompt_roles(cluster, effects);
             self.look_for_news(now, cluster, &own, effects);
             self.supervise(now, (cluster, &own), effects);
+            self.list_impasses(now, cluster);
         }
     }
 
@@ -181,7 +187,20 @@ impl Agent {
     }
 
     pub fn impasses(&self) -> &[Impasse] {
-        &self.steward.impasses
+        &self.impasses
+    }
+
+    fn list_impasses(&mut self, now: Instant, cluster: &Cluster) {
+        self.impasses.clone_from(&self.steward.impasses);
+        let ((heard, awaited), name) = (&self.awaited, |it: usize| &cluster.nodes()[it].name);
+        for node in awaited.iter().filter(|_| now - *heard < NEGLECT) {
+            // Release 0.2.0 decodes no other kind that has a reason of its own.
+            self.impasses.push(Impasse::NoRoom(format!(
+                "{} believes no new hub until {} has answered or been removed",
+                name(self.me),
+                name(*node)
+            )));
+        }
     }
 
     /// The nodes to send an amendment to. One of them has the merger's leader.
@@ -224,7 +243,10 @@ impl Agent {
                         let send = |to| AgentEffect::Send(to, NodeMessage::Amend(again.clone()));
                         effects.extend(Self::deciders(cluster).map(send));
                     }
-                    News::Doubtful(version) => self.ask_known_hubs(now, cluster, version, effects),
+                    News::Doubtful(version, awaited) => {
+                        self.ask_known_hubs(now, cluster, version, effects);
+                        self.awaited = (now, awaited);
+                    }
                     News::None => {}
                 }
             }

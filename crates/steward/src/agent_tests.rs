@@ -177,6 +177,8 @@ fn two_new_hubs_are_not_believed_while_the_former_ones_have_yet_to_start() {
     let mut put_back = TestNode::new(2, &founded());
     (0..3600).for_each(|_| hear_the_new_hubs(&mut put_back, &lost));
     assert_eq!(put_back.cluster.retention(), None, "it took the lost configuration");
+    let said = Vec::from_iter(put_back.agent.impasses().iter().map(ToString::to_string));
+    assert!(said.len() == 2 && said[0].contains("east-3 believes no new hub until east-1"));
 }
 
 fn with_two_machines_replaced() -> Cluster {

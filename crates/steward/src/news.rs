@@ -22,7 +22,8 @@ pub(crate) enum News {
     /// It outranks the log's, which must be committed again in the present timeline.
     Lost,
     /// Only hubs that this node does not know of have sent this version, so it must ask the others.
-    Doubtful(Version),
+    /// Until then it waits for these, which are silent and have not been removed.
+    Doubtful(Version, Vec<usize>),
     None,
 }
 
@@ -49,8 +50,13 @@ impl News {
             Some(theirs)
         } else if log.is_some_and(|log| is_lost(version, log)) {
             return Self::Lost;
-        } else if !is_from_a_hub && sender.is_some_and(|it| is_new_hub(own, (it, &theirs))) {
-            return Self::Doubtful(version);
+        } else if let Some(sender) = sender.filter(|it| is_new_hub(own, (*it, &theirs)))
+            && !is_from_a_hub
+        {
+            let known = hosts_of_hubs(own, theirs.region_of(sender));
+            let is_awaited =
+                |it: &usize| witnesses.is_silent(now, *it) && !is_removed(&theirs, *it);
+            return Self::Doubtful(version, known.filter(is_awaited).collect());
         } else {
             is_from_a_hub.then_some(theirs)
         };
@@ -77,6 +83,10 @@ impl Witnesses {
         self.asked.remove(&node);
     }
 
+    fn is_silent(&self, now: Instant, node: usize) -> bool {
+        self.asked.get(&node).is_some_and(|asked| now - *asked >= TIME_TO_OBJECT)
+    }
+
     /// Whether the sender's word will do. If only `theirs` gives it a hub, a lost change may have done so,
     /// and the operator had no cause to put it back. Most of its region's hubs must then say the same.
     /// So must a node that would have been put back, unless all those of that region are gone.
@@ -89,11 +99,7 @@ impl Witnesses {
         self.versions.insert(sender, theirs.version());
         let Some(hub) = hub_on(theirs, sender) else { return false };
         let agrees = |node: &usize| self.versions.get(node) == Some(&theirs.version());
-        let is_gone = |node: usize| {
-            node < theirs.nodes().len()
-                && theirs.membership(node) == Membership::Removed
-                && self.asked.get(&node).is_some_and(|asked| now - *asked >= TIME_TO_OBJECT)
-        };
+        let is_gone = |node| is_removed(theirs, node) && self.is_silent(now, node);
         let is_borne_out = Agent::deciders(own).any(|node| agrees(&node))
             || hosts_of_hubs(own, hub.region()).filter(|node| *node != me).all(is_gone);
         let agreeing = hosts_of_hubs(theirs, hub.region()).filter(agrees).count();
@@ -106,6 +112,10 @@ fn is_new_hub(own: &Cluster, (node, theirs): (usize, &Cluster)) -> bool {
     hub_on(theirs, node).is_some()
         && hub_on(own, node).is_none()
         && !own.eventual_roles(node).any(|role| matches!(role, Peer::Hub { .. }))
+}
+
+fn is_removed(cluster: &Cluster, node: usize) -> bool {
+    cluster.membership(node) == Membership::Removed
 }
 
 fn hub_on(cluster: &Cluster, node: usize) -> Option<Peer> {
