@@ -5,6 +5,8 @@
 //!
 //! After a cut, the blocks' wait is excused at first. The excuse shrinks a little more slowly than the
 //! slowest merge gains. So regional writers are slowed only if the backlog is not shrinking.
+//! A wait of twice the excuse ends it. Writers have then outrun the link, and what is left of the excuse
+//! would only let them fill it again, just as the region opens.
 
 use std::collections::VecDeque;
 use std::time::Duration;
@@ -133,6 +135,7 @@ impl LogUsage {
             && now - self.last_folded_at >= NOT_MERGING_AFTER;
         self.excused = match is_cut_off || is_rejoining {
             true => oldest.map_or(Duration::ZERO, |age| age + NOT_MERGING_AFTER),
+            false if self.link.queue > self.excused => Duration::ZERO,
             false => {
                 self.excused.saturating_sub((now - began) / 5).min(oldest.unwrap_or_default() * 2)
             }
@@ -162,6 +165,29 @@ mod tests {
 
     const WRITES_PER_MS: u64 = 25;
     const WRITE_BYTES: u64 = 50;
+
+    #[test]
+    fn a_cut_excuses_no_queue_once_writers_have_outrun_the_link() {
+        let (mut log, mut now) = (LogUsage::default(), Instant::ZERO + Duration::from_secs(60));
+        // Two rounds in which blocks wait for so many seconds.
+        let mut queue_at = |seconds: u64, is_cut_off: bool| {
+            let wait = Duration::from_secs(seconds);
+            for _ in 0..2 {
+                now = now + meridian_flow::ROUND;
+                let sealed = Instant::ZERO + (now - Instant::ZERO - wait);
+                log.unfolded = [TimedBlock { number: BlockNumber(1), sealed, bytes: 0 }].into();
+                (log.quickest, log.last_folded_at) = ((!is_cut_off).then_some(wait), now);
+                let (leads, entries, round_trip, stripe_queue) = Default::default();
+                let inputs = LogInputs { leads, is_cut_off, entries, round_trip, stripe_queue };
+                log.end_round(now, inputs);
+            }
+            log.link.queue
+        };
+        queue_at(5, true);
+        assert_eq!(queue_at(5, false), Duration::ZERO);
+        queue_at(15, false);
+        assert_eq!(queue_at(1, false), Duration::from_secs(1));
+    }
 
     /// The others folded two blocks just as the cut began. The region learns of that first, and then
     /// replays what they did without it, before it sees any of its backlog folded.

@@ -354,24 +354,10 @@ fn regional_writes_that_outrun_the_link_hold_up_no_transaction() {
     });
 }
 
-/// Verdicts and global acks may be as late as `first-verdict-after-a-rejoin` makes them, and no later.
+/// The same client goes on through a cut and after it. It is slowed, and never stopped.
 #[test]
 fn a_rejoin_ends_under_regional_writes_that_outrun_the_link() {
-    rejoin_under_writes_that_outrun_the_link(async |sim| {
-        go_on_within(sim, &[WEST], bound(sim) + Duration::from_millis(400)).await;
-    });
-}
-
-// Known issue: first-verdict-after-a-rejoin.
-#[test]
-#[should_panic(expected = "stalled past")]
-fn a_region_that_has_rejoined_over_a_full_link_decides_in_time() {
-    rejoin_under_writes_that_outrun_the_link(async |sim| go_on(sim, &[WEST]).await);
-}
-
-/// The same client goes on through a cut and after it. It is slowed, and never stopped.
-fn rejoin_under_writes_that_outrun_the_link(once_open: impl AsyncFnOnce(&Sim) + 'static) {
-    tell(1, SimPlan::demo(), async move |sim| {
+    tell(1, SimPlan::demo(), async |sim| {
         let (links, load) = (links_abroad(sim, WEST), SteadyLoad::new(sim));
         sim.world().network.limit_bandwidth(&links, Some(1_000_000));
         sim.world().network.cut(&links);
@@ -384,7 +370,7 @@ fn rejoin_under_writes_that_outrun_the_link(once_open: impl AsyncFnOnce(&Sim) + 
         sim.world().network.heal(&links);
         merge_within(sim, 2 * CONVERGENCE).await;
         sim.join(&[probe]).await;
-        once_open(sim).await;
+        go_on(sim, &[WEST]).await;
         load.stop();
         sim.world().network.limit_bandwidth(&links, None);
     });

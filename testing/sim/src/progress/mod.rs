@@ -57,19 +57,11 @@ fn bound(sim: &Sim) -> Duration {
 
 /// For as long as the bound, no call that these regions are sent takes longer than that.
 async fn go_on(sim: &Sim, regions: &[Region]) {
-    go_on_within(sim, regions, bound(sim)).await;
-}
-
-/// `merged` is the limit for verdicts and global acks.
-async fn go_on_within(sim: &Sim, regions: &[Region], merged: Duration) {
     let (end, mut probes) = (sim.now() + bound(sim), Vec::new());
     for gateway in regions.iter().map(|region| gateway(sim, *region)) {
-        for (service, limit) in [
-            (RequiredService::Writes(Ack::Regional), bound(sim)),
-            (RequiredService::Writes(Ack::Global), merged),
-            (RequiredService::Transactions, merged),
-        ] {
-            probes.push(sim.spawn(held_to(sim.clone(), gateway, service, limit, end)));
+        let writes = [Ack::Regional, Ack::Global].map(RequiredService::Writes);
+        for service in writes.into_iter().chain([RequiredService::Transactions]) {
+            probes.push(sim.spawn(held_to(sim.clone(), gateway, service, bound(sim), end)));
         }
     }
     sim.join(&probes).await;
