@@ -11,18 +11,31 @@ We had guessed that the region opens with seconds of writes still queued. It doe
 After a cut, [the blocks' wait is excused](../../crates/roles/src/hub/log_usage.rs), and the excuse shrinks by a fifth of the time that passes. Here the writers were held back, the backlog drained, and 1.8 s of excuse was left.
 So the link reported no queue and looked idle. It was granted up to 3.7 MB a second just as the region opened. The wait grew to 4 s, and the region closed again.
 
-## Not fixed yet
+## Fix
 
-In [a patch](../three-limits.patch), [not applied yet](../loosened-tests.md#three-limits-of-time), a wait of twice the excuse ends it.
+A wait of twice the excuse ends it. Writers have then outrun the link, so there is nothing left to excuse.
 
-| the longest verdict in 16 s after opening, in s | seed 1 | 2 | 3 | 4 | 5 | 6 |
-|---|---|---|---|---|---|---|
-| without that | 3.8 | 1.5 | 1.3 | 1.5 | 1.6 | 2.4 |
-| with it | 1.0 | 1.3 | 1.1 | 1.9 | 2.0 | 2.1 |
+| the longest verdict in 16 s after opening | seeds | over the bound of 3.6 s | worst, s | opened after, s |
+|---|---|---|---|---|
+| without that | 1 to 16 | 4 | 10.6 | 23.5 to 33.5 |
+| with it | 1 to 16 | 0 | 3.1 | 23.5 to 25.5 |
+| with it | 17 to 48 | 3 | 6.5 | |
 
-Both rows have the patch's shorter queues. Three of the six also opened 4 to 8 s sooner. Ending the excuse when the region opens, as well, changed nothing.
-The cost is that writers who have outrun the link stay slowed until all of the backlog is merged.
+Ending the excuse when the region opens, as well, changed nothing.
+
+## What is left
+
+The worst of those, seed 23, has another cause. With no excuse left, the link's estimate still overshoots once its queue has drained, and the queue reaches 1 s.
+The link then delivers as little as a tenth of its width, though writers have been cut to a quarter. We take that for [records that are sent again](rewinds-clog-the-link.md#not-fixed-yet-each-source-sends-its-own-window), and list it there; the bytes were not counted in this story.
+
+Three ways to overshoot less were tried: growth of at most 5% a round, a link that counts as busy at a shorter queue, and both. On 12, 12 and 24 seeds the worst verdicts took 3.0, 3.1 and 3.0 s.
+That is too few to tell from no change, and each would slow a sudden load on a wide link. None was kept.
 
 ## Test
 
-`a_region_that_has_rejoined_over_a_full_link_decides_in_time`, in [`backlogs.rs`](../../testing/sim/src/progress/backlogs.rs), is expected to fail.
+`a_cut_excuses_no_queue_once_writers_have_outrun_the_link`, in [`log_usage.rs`](../../crates/roles/src/hub/log_usage.rs), has the cause.
+`a_rejoin_ends_under_regional_writes_that_outrun_the_link`, in [`backlogs.rs`](../../testing/sim/src/progress/backlogs.rs), has its seed and its limit back.
+
+## Cost
+
+Writers who have outrun the link stay slowed until all of the backlog is merged.

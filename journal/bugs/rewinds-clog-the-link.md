@@ -31,6 +31,8 @@ After a full window is really lost, the next is half as large. After many losses
 
 ## Not fixed yet: each source sends its own window
 
+Expected to fail: `narrow_links_queue_no_more_than_is_due`, in [`congestion.rs`](../../testing/sim/src/progress/congestion.rs).
+
 That fix is kept by each source, and a follower has six abroad. With one region's links narrowed to 45% of their load for 20 s, they then carry ten times what was due.
 A tap on the links showed over a thousand rewinds, most with a whole window. In [a patch](../followers-window.patch), which is **not applied,** the follower says how much it will take.
 

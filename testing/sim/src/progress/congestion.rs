@@ -43,6 +43,29 @@ async fn offer(
     sim.join(&calls).await;
 }
 
+// Known issue: rewinds-clog-the-link.
+#[test]
+#[should_panic(expected = "records were sent again while still queued")]
+fn narrow_links_queue_no_more_than_is_due() {
+    tell(1, SimPlan::demo(), async |sim| {
+        let (serials, is_on) = (SteadyLoad::new(sim), Rc::new(Cell::new(true)));
+        let loads = [EAST, CENTRAL, WEST].map(|region| {
+            sim.spawn(offer(sim.clone(), region, serials.clone(), is_on.clone(), Rc::default()))
+        });
+        let links = links_abroad(sim, CENTRAL);
+        sim.world().network.limit_bandwidth(&links, Some(140_000));
+        sim.sleep(NARROWED_FOR).await;
+        // Central's values go to six hubs abroad, and each other region's to its three.
+        let due = f64::from(12 * PER_S) * VALUE_BYTES as f64 * NARROWED_FOR.as_secs_f64();
+        let now = sim.now();
+        let times = sim.world().network.queued_bytes(now, &links) / due;
+        assert!(times <= 1.0, "records were sent again while still queued: {times:.1} times");
+        is_on.set(false);
+        sim.world().network.limit_bandwidth(&links, None);
+        sim.join(&loads).await;
+    });
+}
+
 /// Whether the other regions' verdicts kept within promise 19's bound.
 fn others_go_on(seed: u64, congested: Region, bytes_per_s: u32) -> bool {
     let is_in_time = Rc::new(Cell::new(true));

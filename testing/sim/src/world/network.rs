@@ -88,6 +88,17 @@ impl SimNetwork {
         links.iter().for_each(|(from, to)| self.links[*from][*to].bytes_per_s = bytes_per_s);
     }
 
+    /// What has yet to leave on these links.
+    #[cfg(test)]
+    pub(crate) fn queued_bytes(&self, now: Duration, links: &[Link]) -> f64 {
+        let queued = links.iter().map(|(from, to)| {
+            let SimLink { busy_until, bytes_per_s, .. } = &self.links[*from][*to];
+            let left: Duration = busy_until.iter().map(|until| until.saturating_sub(now)).sum();
+            left.as_secs_f64() * f64::from(bytes_per_s.unwrap_or_default())
+        });
+        queued.sum()
+    }
+
     /// Queues a message on its connection, and returns how long it takes to leave.
     pub(super) fn transmit(&mut self, now: Duration, (from, to): Link, it: &Message) -> Duration {
         let link = &mut self.links[from][to];
