@@ -16,4 +16,4 @@ The first had left the other copies silent. It now starts them empty, and compar
 
 ## Cost
 A rebuilt stream has about a day of events, and earlier ones are `too_old`. A sibling also declines while it is busy or unconfirmed, so a copy may replay where it used to wait.
-A copy that stays down holds up the rebuilding until it is moved or removed. A lone node's damaged stream is still left for the operator to move away.
+A copy that stays down holds up the rebuilding until [a repair replaces it](dead-stream-node-cannot-be-replaced.md). A lone node's damaged stream is still left for the operator to move away.

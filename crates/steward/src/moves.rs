@@ -117,7 +117,15 @@ impl StageWatch {
             && cluster.membership(it.from) == Membership::Member
             && !self.may_have_the_last_copy(at);
         let is_unwanted = cluster.membership(it.to) != Membership::Member || is_needless_repair;
-        let is_now_a_repair = !it.has_begun() && !it.is_repair && at.is_dead(it.from);
+        // A new stream waits for the old one, unless a repair has given that up.
+        let awaits_old_stream = matches!(it.role, Peer::Store { kind: StoreKind::Stream, .. })
+            && it.stage == Stage::Joining
+            && it
+                .successor
+                .and_then(|new| census.role(cluster, new))
+                .is_some_and(|it| !it.is_refilled);
+        let is_now_a_repair =
+            (!it.has_begun() || awaits_old_stream) && !it.is_repair && at.is_dead(it.from);
         let is_awaited = !is_unwanted && self.may_have_the_last_copy(at);
         if (at.is_dead(it.to) && !is_awaited) || (is_unwanted && !it.has_begun()) {
             return Decision::Abandon;

@@ -321,3 +321,20 @@ fn a_streams_move_returns_to_the_node_that_has_the_only_whole_copy() {
         assert_eq!(east.host(shard, 0), new, "{old_node_dies}");
     }
 }
+
+#[test]
+fn a_streams_move_becomes_a_repair_if_the_old_node_dies_before_the_new_copy_is_filled() {
+    let mut east = Stewarded::new(with_spares(2));
+    let (shard, old, new) = (east.first_serving(StoreKind::Stream), SPARE, SPARE + 1);
+    for (to, steps) in [(old, 4), (new, 1)] {
+        let role = east.cluster.holders(EAST, shard).next().unwrap();
+        east.cluster.apply(&Change::Queue { role, to, is_repair: false }).unwrap();
+        (0..steps).for_each(|_| east.cluster.apply(&Change::Advance(role)).unwrap());
+    }
+    east.pass(2 * REPAIR_AFTER, &[old], |report| {
+        report.roles.iter_mut().for_each(|it| it.is_refilled = RoleName::from(it.peer) != shard);
+    });
+    let moves =
+        Vec::from_iter(east.cluster.moves().iter().map(|it| (it.to, it.is_repair, it.stage)));
+    assert_eq!(moves, [(new, true, Stage::Joining)]);
+}

@@ -85,6 +85,8 @@ pub struct StoreReplica {
     stripe: Vec<Peer>,
     me: Peer,
     siblings: Vec<Peer>,
+    /// Those of them that no repair has given up for dead.
+    living_siblings: Vec<Peer>,
     archives: Vec<ArchivePart>,
     /// Every store that it may seed, or be seeded by.
     partners: Vec<Peer>,
@@ -230,6 +232,7 @@ impl StoreReplica {
                 .collect(),
             me,
             siblings: cluster.siblings(me),
+            living_siblings: seeding::living_siblings(cluster, me),
             archives: replayer::archives_of(cluster, me),
             partners: cluster.seeding_partners(me),
             routes: SeedRoutes::new(me, local.clone()),
@@ -591,6 +594,7 @@ impl Role for StoreReplica {
                 self.is_being_built = cluster.is_being_built(self.me);
                 self.attributes = Arc::new(cluster.attributes().clone());
                 self.siblings = cluster.siblings(self.me);
+                self.living_siblings = seeding::living_siblings(&cluster, self.me);
                 self.archives = replayer::archives_of(&cluster, self.me);
                 self.replayer.iter_mut().for_each(|it| it.set_donors(&self.archives));
                 self.partners = cluster.seeding_partners(self.me);

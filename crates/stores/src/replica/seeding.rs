@@ -1,6 +1,6 @@
 //! When a copy is filled from a sibling or the archive instead of its feed, and when it fills others.
 
-use meridian_model::{FoldNumber, Instant, Peer, Position, StoreKind};
+use meridian_model::{Cluster, FoldNumber, Instant, Peer, Position, StoreKind};
 use meridian_protocol::records::Watermark;
 use meridian_protocol::timing::FAILURE_TIMEOUT;
 use meridian_protocol::{Effect, SeedMessage};
@@ -10,6 +10,11 @@ use super::recipient::{Destination, Recipient};
 use super::replayer::Replayer;
 use super::{ApplyQueue, StoreReplica};
 use crate::SaveUrgency;
+
+pub(super) fn living_siblings(cluster: &Cluster, me: Peer) -> Vec<Peer> {
+    let is_dead = |copy: &Peer| cluster.moves().iter().any(|it| it.role == *copy && it.is_repair);
+    cluster.siblings(me).into_iter().filter(|it| !is_dead(it)).collect()
+}
 
 impl StoreReplica {
     /// A step of a restore or a replay has ended.
@@ -100,7 +105,8 @@ impl StoreReplica {
         let waiting = self.recipient.as_ref().filter(|it| {
             siblings == 0
                 || (it.lacks_donor(siblings)
-                    && (!self.awaits_silent_siblings() || it.is_declined_by_all(&self.siblings)))
+                    && (!self.awaits_silent_siblings()
+                        || it.is_declined_by_all(&self.living_siblings)))
                 || (self.distrusts_siblings() && !it.has_donor())
         });
         let can_go_on = !self.archives.is_empty()

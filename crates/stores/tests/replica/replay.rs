@@ -250,6 +250,19 @@ fn a_stream_waits_for_a_silent_sibling_which_may_have_more_than_the_archive() {
     assert_eq!(chunks_from(&world, archive(ME)), 0);
 }
 
+#[test]
+fn but_not_for_one_that_a_repair_is_replacing() {
+    let me = of_kind(StoreKind::Stream, ME);
+    let (mut world, dead) = orphaned(0, me, &[archive(ME)]);
+    let others = world.cluster.siblings(me).into_iter().filter(|it| *it != dead);
+    others.for_each(|it| world.start(it));
+    world.until(|world| world.status(me).lacks_donor);
+    let to = world.cluster.nodes_in(dead.region()).next().unwrap();
+    world.cluster.apply(&Change::Queue { role: dead, to, is_repair: true }).unwrap();
+    world.input(me, Input::Configured(world.cluster.clone().into()));
+    world.until(|world| world.status(me).applied.position == world.feed.position);
+}
+
 /// Flips a bit in the first object of the first donor, and in the second of the second.
 fn seed_an_archive_from_damaged_copies(fill: impl Fn(&mut ReplicaWorld)) {
     let donors = FAR.map(archive);
