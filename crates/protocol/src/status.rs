@@ -64,10 +64,10 @@ impl GroupStatus {
             // A live leader would have passed on its check, so this one is known by a late message.
             _ if self.outrun && self.fork_check == ForkCheck::Unchecked => Some(Trouble::OldCopies),
             (ReplicaState::Restored, _) => Some(Trouble::Restored),
-            _ if matches!(self.fork_check, ForkCheck::Unchecked | ForkCheck::Provisional) => {
-                Some(Trouble::Uncompared)
-            }
+            _ if self.fork_check == ForkCheck::Unchecked => Some(Trouble::Uncompared),
             (ReplicaState::Unregistered | ReplicaState::Vouched, _) => Some(Trouble::Unregistered),
+            // The other regions have answered, and have yet to take a new record from its leader.
+            _ if self.fork_check == ForkCheck::Provisional => Some(Trouble::Uncompared),
             (ReplicaState::Registered, None) => Some(Trouble::Leaderless),
             (ReplicaState::Registered, Some(_)) => None,
         }

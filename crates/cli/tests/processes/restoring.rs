@@ -4,8 +4,8 @@ use std::process::{Command, Stdio};
 
 use meridian_admin::{ClusterStatus, wait_for};
 use meridian_model::Region;
-use meridian_protocol::ReplicaState;
 use meridian_protocol::ReplicaState::{Restored, Unregistered};
+use meridian_protocol::{ForkCheck, ReplicaState};
 use rustix::process::Signal;
 use serde_json::json;
 
@@ -75,6 +75,35 @@ async fn a_region_that_restarts_while_another_is_away_waits_and_status_names_the
     demo.command("vouch central");
     central.commit_something().await;
     east.commit_something().await;
+}
+
+#[tokio::test]
+async fn a_region_that_restarts_beside_an_empty_disk_does_not_blame_the_other_regions() {
+    let demo = DemoProcess::start();
+    demo.gateway("east-1").commit_something().await;
+    let nodes = demo.fault("kill east");
+    std::fs::remove_dir_all(demo.path("east-3")).unwrap();
+    let _running = Vec::from_iter(nodes.iter().map(|it| start(&demo, it, "")));
+    let is_compared = async || {
+        let polled = ClusterStatus::take(&demo.cluster).await;
+        let in_east = polled.roles().filter(|(peer, _)| peer.region() == Region(0));
+        let groups = in_east.filter_map(|(_, status)| status.groups().next());
+        let compared = groups.filter(|it| {
+            (it.replica_state, it.fork_check) == (Unregistered, ForkCheck::Provisional)
+        });
+        // A hub and two stripe replicas on each intact disk.
+        (compared.count() == 6).then_some(())
+    };
+    eventually("the other regions have answered", is_compared).await;
+    let advises = async || {
+        let advice = run(demo.root.path(), "status").1;
+        let is_right = advice.contains("Waiting for a missing replica");
+        (is_right && !advice.contains("Waiting for the other regions")).then_some(())
+    };
+    eventually("status names the missing replica", advises).await;
+
+    demo.command("vouch east");
+    demo.gateway("east-1").commit_something().await;
 }
 
 /// A flag can be left in a service file, and would then speak for a backup too.
