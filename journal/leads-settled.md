@@ -89,3 +89,12 @@ Only those that could lose data or give a wrong answer. "By reading" means that 
 | `start --join` with a damaged `configuration` may stay on an old one. | Ruled out. | The hubs' nodes dial it, and [hand over theirs](../crates/server/src/transport/introduction.rs). On real processes, with every node that it had known replaced, it had the latest after 11 s. It may [wait for `node remove`](bugs/later-configuration-spreads.md#two-such-hubs), as any stale node does. |
 | A backup whose last run fell while the date was ahead records no doubt. | Reproduced and fixed. | [backup-believes-a-fast-date](bugs/backup-believes-a-fast-date.md) |
 | A run that is killed inside a trimmed base spoils an empty backup. | Reproduced and fixed. | [killed-run-spoils-an-empty-backup](bugs/killed-run-spoils-an-empty-backup.md) |
+| A damaged stream's old folder is released after a replay, though it may hold older events | Ruled out | A folder that is set aside is never served again, and the archive has every change that it held, but for what a retention has deleted from both (`crates/stores/src/archive/replay.rs`). |
+| A busy sibling's refusal can start a stream's replay | It can, and no answer is wrong | The sibling keeps its older events, and a gateway asks the other copies before it says `too_old` (`may_be_kept`, in `crates/roles/src/gateway/queries.rs`). |
+| Gateways are placed by the count of names | Reproduced and fixed | [moved-gateway-lacks-balancer-name](bugs/moved-gateway-lacks-balancer-name.md) |
+| `index add` had not ended beside a cut, nor a reshard beside a hung disk | Reproduced with a cut, and fixed | [cut-off-node-holds-up-an-index](bugs/cut-off-node-holds-up-an-index.md) |
+| A role's folder that cannot be renamed makes `node remove` wait in silence | Reproduced and fixed | [immovable-folder-holds-up-a-removal](bugs/immovable-folder-holds-up-a-removal.md) |
+| A spare that is given a share gets no gateway | Reproduced and fixed | [filled-spare-has-no-gateway](bugs/filled-spare-has-no-gateway.md) |
+| The drill: `node replace` said that its replacement "already has a hub" | The refusal is right, and now says why | The paused node's repair had taken the newcomer. `a_replacement_that_a_repair_has_taken_is_refused_with_the_dead_nodes_name`, in `crates/steward/src/tests.rs`. |
+| The drill: "r1/archive/5.0 did not save" names neither S3 nor a node | Fixed | The message names both (`crates/admin/src/backup.rs`). |
+| The drill: a reshard took 75 s beside a paused S3 | It must wait, and now says for what | New shards replay the archive, which was on that S3. [commands-wait-without-a-name](bugs/commands-wait-without-a-name.md) |

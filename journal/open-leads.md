@@ -5,17 +5,13 @@ Independent tests of the fixes left these. Each comes from reading the code, unl
 ## These could lose data or give a wrong answer
 - A removed PostgreSQL node that was restarted seemed to take its heir's row for 1.5 s. Try it cut off from its peers.
 - A rebuilt region replays its table of ids from a snapshot, and may forget other names than the original did.
-- A damaged stream's old folder is released after a replay, though it may hold older events. A busy sibling's refusal can also start a replay.
 - `import` still skips rows above a header, with a note, if a blank row follows them. Into a restored cluster with another id, it starts over with no note.
 - `--read 'e.a,b@P'` checks one attribute named `a,b`. Seen once each: `write` keeps quotes round a key that `transact` drops, and a TSV file was split on its header's commas.
 - A wrong `in_every_send` would be a false "no effect". No independent test has tried it.
 
 ## These could stop progress
-- Gateways are placed by how many names each certificate has, so one extra name can leave a gateway unmoved.
 - Seen once: `node add --postgres` took another spelling of a URL that was in use, and SQL then stood still.
-- Seen once: `index add` had not ended after 75 s, while a region was cut off from its peers but not from the command.
 - Seen once, on a crowded machine: a stall of 36 s after two regions of five restarted.
-- A role's folder that cannot be renamed may make `node remove` wait in silence. A spare that is later given a share gets no gateway.
 
 ## From the first reports on 0.2.0
 - Verdicts beside a conflict window that is bounded by weight, across a hub's restart; screens that trimmed early, and then a blackout; searches in transactions through restored regions and moved hubs.
