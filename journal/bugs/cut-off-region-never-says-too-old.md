@@ -9,9 +9,18 @@ An id was ruled out, and that was folded. Its region was then cut off, and took 
 ## Cause
 The leader waits until all that it has committed is folded. Its table does not say which batch ruled an id out.
 
-## Not fixed yet
-Each floor and horizon would need the batch that raised it, or the leader a second table of only what is folded. Neither was built.
-The fix that caused it stays: this costs only time, where the old bug gave a wrong answer.
+## Fix
+The table notes the batch that last moved each name's floor or newest stamp, and the last that raised a horizon ([`ruled_out.rs`](../../crates/replication/src/dedup/ruled_out.rs)). The leader waits only for that one.
+Every replica has them, so an election loses nothing. They are not stored: what a checkpoint brings counts as of that checkpoint.
+
+The first draft gave a wrong answer. A leader can take a write while the one that settles its id has yet to commit, so it runs *after* the floor has passed it. That batch now counts too.
 
 ## Test
-`a_cut_off_region_says_too_old_of_an_id_that_was_ruled_out_before_the_cut`, in [`stripe.rs`](../../crates/log/tests/stripe.rs), is expected to fail.
+`a_cut_off_region_says_too_old_of_an_id_that_was_ruled_out_before_the_cut`, and those after it, in [`stripe.rs`](../../crates/log/tests/stripe.rs).
+
+## Cost
+Eight bytes for each client name.
+
+## What is left
+Only the last batch is known. So a resend still waits if its own name has settled more, or sent a newer stamp, since the cut; and a stale stamp waits if the stripe has forgotten another name since.
+To know more takes two more copies of each name's marks, or a second table of what is folded. `so_it_does_though_the_same_client_has_settled_more_since` is expected to fail.

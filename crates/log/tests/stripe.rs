@@ -334,20 +334,76 @@ fn a_write_is_too_old_only_once_what_rules_it_out_has_been_folded() {
     }
 }
 
-// Known issue: cut-off-region-never-says-too-old.
-#[test]
-#[should_panic(expected = "it waits for another write's fold")]
-fn a_cut_off_region_says_too_old_of_an_id_that_was_ruled_out_before_the_cut() {
+/// After the cut, the same client sends another write, which settles this much.
+fn assert_too_old_after_a_cut(settled_below: u64) {
     let mut leader = StripeHarness::elected();
     (leader.next.sequence, leader.next.settled_below) = (1, 2);
     leader.write(Ack::Global, 8);
     leader.commit();
     leader.fold_through(leader.log.length());
     leader.answers();
+    leader.next.settled_below = settled_below;
     leader.write(Ack::Regional, 8);
     leader.commit();
     let answers = leader.send_first(Ack::Regional, 8);
     assert_eq!(answers, [Err(DenialReason::TooOld)], "it waits for another write's fold");
+}
+
+#[test]
+fn a_cut_off_region_says_too_old_of_an_id_that_was_ruled_out_before_the_cut() {
+    assert_too_old_after_a_cut(2);
+}
+
+// Known issue: cut-off-region-never-says-too-old.
+#[test]
+#[should_panic(expected = "it waits for another write's fold")]
+fn so_it_does_though_the_same_client_has_settled_more_since() {
+    assert_too_old_after_a_cut(3);
+}
+
+/// The leader took it before the write that settled it had committed.
+#[test]
+fn a_write_that_ran_after_its_id_was_ruled_out_is_too_old_only_once_it_is_folded() {
+    let mut leader = StripeHarness::elected();
+    (leader.next.sequence, leader.next.settled_below) = (1, 2);
+    leader.write(Ack::Global, 8);
+    leader.now = leader.now + Duration::from_millis(50);
+    leader.log.tick(leader.now, &mut leader.disk, &mut Vec::new());
+    assert_eq!(leader.send_first(Ack::Global, 8), []);
+    support::sync(&mut leader.log.group, &mut leader.disk, leader.now);
+    leader.log.tick(leader.now, &mut leader.disk, &mut Vec::new());
+    assert_eq!(leader.log.length().writes, StripeOffset(1));
+    leader.fold_through(leader.log.length());
+    leader.commit();
+    (leader.next.sequence, leader.next.settled_below) = (2, 2);
+    leader.write(Ack::Global, 8);
+    leader.commit();
+    leader.answers();
+    assert_eq!(leader.send_first(Ack::Regional, 8), [], "no stream has it yet");
+}
+
+#[test]
+fn a_stale_stamp_waits_only_for_the_batch_that_forgot_a_name() {
+    let mut leader = StripeHarness::elected();
+    let write_as = |leader: &mut StripeHarness, client| {
+        let mut stamp = Stamp::default();
+        stamp.extent.position = Position(u64::from(client));
+        (leader.next.client, leader.next.stamp) = (client, Some(stamp));
+        leader.write(Ack::Global, 8);
+        leader.commit();
+    };
+    write_as(&mut leader, 5);
+    leader.fold_through(leader.log.length());
+    leader.answers();
+    let kept_for = std::mem::take(&mut leader.log.ids_kept_for);
+    write_as(&mut leader, 6);
+    let forgot = leader.log.length();
+    leader.log.ids_kept_for = kept_for;
+    write_as(&mut leader, 7);
+    write_as(&mut leader, 4);
+    assert_eq!(leader.answers(), [], "a rebuild could undo that answer");
+    leader.fold_through(forgot);
+    assert_eq!(leader.answers().last(), Some(&Err(DenialReason::TooOld)));
 }
 
 /// Its stamp is newer than any that its name has run with, so no horizon would cover it.

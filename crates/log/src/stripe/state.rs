@@ -61,6 +61,7 @@ impl StripeState {
         mut remember: impl FnMut(&mut WriteIds, LogTime, &IdempotencyKey, WriteLocation),
     ) {
         self.length.batches += 1;
+        self.dedup.begin_step(self.length.batches.0);
         self.length.hash = codec::extend_hash(self.length.hash, record);
         self.length.bytes += batch.bytes() as u64;
         self.length.control_records += u64::from(record.is_empty());

@@ -109,7 +109,7 @@ impl<T: MemorySize> DedupTable<T> {
             usage.forgettable -= session.forgettable();
             usage.bytes -= session.charge(client) - session.permanent(client);
             horizon = horizon.max(session.newest());
-            session.shrink();
+            session.change(self.steps.current, ClientSession::shrink);
             session.is_shrunk()
         });
         account.clients.shrink_to(2 * account.clients.len());
@@ -124,6 +124,7 @@ impl<T: MemorySize> DedupTable<T> {
         if let Some(horizon) = horizon.filter(|_| !Bug::KeepNoHorizon.is_planted()) {
             let known = self.horizons.0.entry(name.clone()).or_default();
             *known = horizon.max(*known);
+            self.steps.forgot = self.steps.current;
         }
     }
 }

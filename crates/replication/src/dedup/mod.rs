@@ -20,6 +20,7 @@ mod prefetch;
 mod quota;
 mod reclaim;
 mod refusals;
+mod ruled_out;
 mod session;
 mod snapshot;
 
@@ -39,6 +40,7 @@ pub use self::in_steps::{OutcomePass, TableDecoder};
 pub use self::quota::SESSIONS_BYTES;
 use self::quota::{DedupQuota, GATEWAYS, SHARED_BYTES, permanent_part};
 pub use self::refusals::Refusals;
+use self::ruled_out::Steps;
 use self::session::{ClientSession, shrunk_bytes};
 use self::snapshot::IncrementalSnapshot;
 
@@ -154,12 +156,14 @@ pub struct DedupTable<T> {
     expires_by_age: bool,
     #[serde(skip)]
     snapshot: Option<IncrementalSnapshot>,
+    #[serde(skip)]
+    steps: Steps,
 }
 
 impl<T> Default for DedupTable<T> {
     fn default() -> Self {
         let (accounts, holders_bytes, borrowed, horizons, swept) = Default::default();
-        let (permanent, expires_by_age, snapshot) = Default::default();
+        let (permanent, expires_by_age, snapshot, steps) = Default::default();
         Self {
             accounts,
             holders_bytes,
@@ -169,6 +173,7 @@ impl<T> Default for DedupTable<T> {
             permanent,
             expires_by_age,
             snapshot,
+            steps,
         }
     }
 }
@@ -288,7 +293,11 @@ impl<T: MemorySize> DedupTable<T> {
         let before = known.map_or(0, |_| session.charge(client));
         let was_permanent = known.map_or(0, |_| session.permanent(client));
         usage.forgettable -= session.forgettable();
-        session.add(time, key, outcome, room);
+        // A leader may have taken it before the step that raised the floor had committed.
+        if session.has_forgotten(key.id.sequence) {
+            session.raised = self.steps.current;
+        }
+        session.change(self.steps.current, |it| it.add(time, key, outcome, room));
         usage.forgettable += session.forgettable();
         let after = session.charge(client);
         usage.bytes = usage.bytes + after - before;
@@ -320,7 +329,7 @@ impl<T: MemorySize> DedupTable<T> {
             if let Some(snapshot) = &mut self.snapshot {
                 snapshot.preserve(name, at, (client, session));
             }
-            session.touch(time, key);
+            session.change(self.steps.current, |it| it.touch(time, key));
         }
     }
 

@@ -52,7 +52,7 @@ impl<T: MemorySize> DedupTable<T> {
             if let Some(snapshot) = &mut self.snapshot {
                 snapshot.preserve(name, at, (client, session));
             }
-            session.forget(forgettable - level);
+            session.change(self.steps.current, |it| it.forget(forgettable - level));
             usage.forgettable -= forgettable - session.forgettable();
             usage.bytes -= charge - session.charge(client);
             self.holders_bytes -= charge - session.charge(client);

@@ -42,6 +42,10 @@ pub(super) struct ClientSession<T> {
     bytes: usize,
     entries: Entries<T>,
     marks: SessionMarks,
+    /// The last [step](super::ruled_out) that moved its floor or its newest stamp, or ran a request
+    /// below its floor.
+    #[serde(skip)]
+    pub raised: u64,
 }
 
 /// What tells a forgotten request from a new one, beside the floor.
@@ -122,6 +126,16 @@ impl<T: MemorySize> ClientSession<T> {
             bytes: 0,
             entries: Entries::default(),
             marks: SessionMarks { horizon, newest, dropped: None },
+            raised: 0,
+        }
+    }
+
+    /// Makes a change in this step of the log.
+    pub(super) fn change(&mut self, step: u64, change: impl FnOnce(&mut Self)) {
+        let before = (self.floor, self.marks.newest);
+        change(self);
+        if before != (self.floor, self.marks.newest) {
+            self.raised = step;
         }
     }
 
