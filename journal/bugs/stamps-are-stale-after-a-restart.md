@@ -17,3 +17,6 @@ On a lone node, the first stamp after a kill was 500 positions short in six rest
 
 ## Cost
 A gateway that starts while all of its hubs are catching up gives no stamp until one has.
+
+## What is left
+Only a hub knows whether its replay has ended, and it does not say. `a_stamp_is_not_taken_from_a_hub_whose_replay_has_paused` is expected to fail.

@@ -51,3 +51,22 @@ fn a_region_that_stays_starting_gives_stamps_once_its_hub_has_come_no_further() 
     let first = [1, 2, 3, 4, 5, 6, 6, 6, 6].into_iter().find_map(&mut stamp_at);
     assert_eq!(first, Some(Position(6)));
 }
+
+// Known issue: stamps-are-stale-after-a-restart.
+#[test]
+#[should_panic(expected = "a new stamp is older than the log")]
+fn a_stamp_is_not_taken_from_a_hub_whose_replay_has_paused() {
+    let mut gateway = TestGateway::new(cluster(1, 1, 1));
+    let starting = RegionMetadata { health: RegionHealth::Starting, ..metadata(Some(1)) };
+    for _ in 0..5 {
+        gateway.hear_hub(progress(1, 1), starting.clone());
+        gateway.wait(300);
+    }
+    gateway.call(Call::Stamp);
+    gateway.tick();
+    gateway.hear_hub(progress(9, 900), metadata(Some(2)));
+    gateway.wait(100);
+    gateway.tick();
+    let stamp = gateway.result().unwrap().unwrap().stamp.unwrap();
+    assert_eq!(stamp.extent.position, Position(900), "a new stamp is older than the log");
+}
