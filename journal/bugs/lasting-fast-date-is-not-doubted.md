@@ -26,9 +26,15 @@ If none fits, the day before the step is given up, and the step is kept: a later
 ## Cost
 More times are refused once most hubs' dates have gone back by over 5 s: a day of them, or all since an outage that happened to be as long as the step. The merger's checkpoint grows by up to 512 bytes.
 
-## What is left
-A date that was ahead from the log's founding, or drifted ahead, or gained its lead in a much longer outage, leaves no leap of that length. If it is set right over a day later, the times before that day are still answered.
+## With no leap at all
+A date that was ahead from the log's founding, or drifted ahead, or gained its lead in a much longer outage, leaves no leap of that length. At first only the day before its correction was refused.
 
-The folds cannot say more. A log whose date was 20 s ahead from its founding has the very folds of one whose date was right until it was set 20 s slow. All of the first one's times are wrong, and all of the second's are right.
-Refusing both would let one wrong step end `at_time` and `restore --at-time` for all history.
-`a_log_that_was_founded_with_its_date_ahead_is_in_doubt_from_its_start` is expected to fail.
+A log whose date was 20 s ahead from its founding has the very folds of one whose date was right until it was set 20 s slow. All of the first one's times are wrong, and a right answer comes first.
+So all earlier times are now in doubt in both. Those before the last day are given back if the date makes up the step within a day, as a slow one does when it is set right.
+`a_log_that_was_founded_with_its_date_ahead_is_in_doubt_from_its_start` shows it.
+
+The cost is large: one lasting step back of over 5 s, which no leap explains, ends `at_time` and `restore --at-time` for all earlier history. Positions still work.
+
+## What is left
+An outage can pass for the missing leap. It must be about as long as the lead, and come before the correction or within a day after; or be longer, and begin while times stand still.
+Refusing there too would let any brief slow date, or a boot in 1970, end `at_time` for all history. `so_it_is_if_an_outage_as_long_as_its_lead_soon_follows` is expected to fail.

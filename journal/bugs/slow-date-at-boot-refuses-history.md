@@ -18,3 +18,5 @@ A log that was founded 20 minutes ahead, was set right across a restart, and was
 
 ## A second reading
 The argument holds for the length of the step. The further day that is refused after a short step is a choice.
+It stays. A clock that had drifted a few minutes ahead, was set right, and was then down for longer, has the same folds, and all of that day is misdated there. `nor_more_than_a_day_if_its_step_is_short` holds it to that day.
+If the date is set right only after it has caught up with the log, the step is taken to have lasted, and [all earlier times are refused](lasting-fast-date-is-not-doubted.md#with-no-leap-at-all).

@@ -7,6 +7,7 @@
 //!
 //! A step back shows that the date was ahead until then, or is slow from then on. So it is paired with
 //! a leap of about its length, before it or after it, and the times between the two are given up.
+//! With no such leap, the date may have been ahead for all of the log's life.
 //!
 //! Each fold has both the hubs' date and its entries' time, so every hub finds the same spans.
 
@@ -20,7 +21,7 @@ use serde::{Deserialize, Serialize};
 const STEP: Duration = Duration::from_secs(5);
 /// A leap that is longer than this is in doubt for this long, in case it is taken back.
 const PROBATION: Duration = Duration::from_secs(60);
-/// How much is given up before a step back, where it is not plain since when the date was ahead.
+/// A leap that is this near to a step back is taken for its cause, or its correction, before any other.
 const LOOK_BACK: Duration = Duration::from_secs(24 * 60 * 60);
 /// Times that were no further ahead than this are given up even if the date may only have been slow.
 /// It is less than any two time zones differ by.
@@ -38,6 +39,8 @@ pub struct DoubtfulTimes {
     leaps: Vec<DateSpan>,
     /// The last step back that no leap has explained. The date may have been slow ever since.
     setback: Option<DateSpan>,
+    /// No leap has soon made up for that step, so all earlier times may have been ahead.
+    was_always_ahead: bool,
     still: Option<Standstill>,
     /// Of the last fold.
     last: Option<FoldDates>,
@@ -69,6 +72,15 @@ impl Standstill {
         let span = self.widened(if self.is_explained() { STEP } else { STEP + LOOK_BACK });
         DateSpan { after: self.cause.map_or(span.after, |it| it.0.min(span.after)), ..span }
     }
+
+    /// The same, and any that may be.
+    fn suspected(self) -> DateSpan {
+        if self.is_explained() { self.doubted() } else { all_before(self.lead) }
+    }
+}
+
+fn all_before(span: DateSpan) -> DateSpan {
+    DateSpan { after: Date::ZERO, ..span }
 }
 
 /// A step is measured only between two folds, and may come with a restart.
@@ -80,12 +92,12 @@ impl DoubtfulTimes {
     /// From a checkpoint that has only its last fold.
     pub(crate) fn after(fold: &Fold) -> Self {
         let mut doubts = Self::default();
-        doubts.note(fold);
+        doubts.note(fold, Duration::ZERO);
         doubts
     }
 
-    /// Call it for each committed fold.
-    pub(crate) fn note(&mut self, fold: &Fold) {
+    /// Call it for each committed fold, with the log time that has `passed` since the last.
+    pub(crate) fn note(&mut self, fold: &Fold, passed: Duration) {
         let Some(dates @ FoldDates { proposed, merged, .. }) = fold.dates.0 else { return };
         let last = self.last.replace(dates);
         // Once times stand still, they do until the date has caught up altogether.
@@ -94,7 +106,8 @@ impl DoubtfulTimes {
         }
         let Some(last) = last else { return };
         let after = self.still.take().map_or(last.merged, |it| self.catch_up(it, last, proposed));
-        if proposed - after > STEP {
+        // Time that the leader has seen pass is no leap.
+        if proposed - after > STEP + passed {
             self.leap(DateSpan { after, before: proposed });
         }
     }
@@ -150,7 +163,9 @@ impl DoubtfulTimes {
         } else {
             self.misdated.insert(still.doubted());
             if !still.is_explained() {
-                self.setback = Some(still.lead);
+                self.give_up_history();
+                // A longer leap may have ended a boot with a slow date.
+                (self.setback, self.was_always_ahead) = (Some(still.lead), gain < lead);
             }
         }
         if gain > STEP && last.merged < now {
@@ -159,11 +174,23 @@ impl DoubtfulTimes {
         if still.is_explained() && lead < LONGEST_OUTAGE { last.proposed } else { last.merged }
     }
 
+    fn doubted_history(&self) -> Option<DateSpan> {
+        self.setback.filter(|_| self.was_always_ahead).map(all_before)
+    }
+
+    fn give_up_history(&mut self) {
+        self.doubted_history().into_iter().for_each(|span| self.misdated.insert(span));
+    }
+
     fn leap(&mut self, leap: DateSpan) {
         if let Some(slow) = self.setback.filter(|it| is_about(leap.length(), it.length())) {
             self.misdated.insert(DateSpan { after: slow.after, ..leap });
             // This leap may be an outage, with the correction yet to come.
-            self.setback.take_if(|it| leap.after - it.before > LOOK_BACK);
+            if leap.after - slow.before > LOOK_BACK {
+                self.give_up_history();
+                self.setback = None;
+            }
+            self.was_always_ahead = false;
         }
         if self.leaps.len() >= MOST_LEAPS {
             let age_in_lengths = |nth: &usize| {
@@ -177,7 +204,7 @@ impl DoubtfulTimes {
 
     /// While times stand still: from when they may have been ahead, up to where they stand.
     pub fn standstill(&self) -> Option<DateSpan> {
-        self.still.map(Standstill::doubted)
+        self.still.map(Standstill::suspected)
     }
 
     /// No read may be answered at a time in any of these.
@@ -186,7 +213,12 @@ impl DoubtfulTimes {
         let is_on_probation =
             |it: &DateSpan| it.length() > PROBATION && now - it.before < PROBATION;
         let leaps = self.leaps.iter().copied().filter(is_on_probation);
-        self.misdated.iter().chain(leaps).chain(self.standstill()).collect()
+        self.misdated
+            .iter()
+            .chain(self.doubted_history())
+            .chain(leaps)
+            .chain(self.standstill())
+            .collect()
     }
 }
 
@@ -201,13 +233,23 @@ mod tests {
 
     /// The spans that are left by a fold every second, with these dates in seconds.
     fn spans(dates: impl IntoIterator<Item = std::ops::RangeInclusive<u64>>) -> Vec<[u64; 2]> {
+        spans_with_pause(dates, (0, 1))
+    }
+
+    /// The log's time passes by so many seconds before the fold with this date, and else by one.
+    fn spans_with_pause(
+        dates: impl IntoIterator<Item = std::ops::RangeInclusive<u64>>,
+        (until, pause): (u64, u64),
+    ) -> Vec<[u64; 2]> {
+        let mut time = LogTime::ZERO;
         let (mut doubts, mut merged) = (DoubtfulTimes::default(), Date::ZERO);
-        for (nth, date) in (0..).zip(dates.into_iter().flatten()) {
+        for date in dates.into_iter().flatten() {
             let proposed = Date::ZERO + Duration::from_secs(date);
             merged = merged.max(proposed);
             let dates = FoldDates { proposed, merged, ..FoldDates::default() };
-            let (time, dates) = (LogTime::ZERO + Duration::from_secs(nth), Trailing(Some(dates)));
-            doubts.note(&Fold { time, dates, ..Fold::default() });
+            let passed = Duration::from_secs(if date == until { pause } else { 1 });
+            time = time + passed;
+            doubts.note(&Fold { time, dates: Trailing(Some(dates)), ..Fold::default() }, passed);
         }
         let seconds = |date: Date| (date - Date::ZERO).as_secs();
         doubts.spans().iter().map(|it| [it.after, it.before].map(seconds)).collect()
@@ -279,14 +321,22 @@ mod tests {
     }
 
     #[test]
-    fn a_date_that_was_ahead_with_no_leap_puts_the_day_before_in_doubt() {
-        let spans = spans([WEEK..=2 * WEEK, 2 * WEEK - 19..=2 * WEEK + 9]);
-        assert_eq!(spans, [[2 * WEEK - 24 - LOOK_BACK.as_secs(), 2 * WEEK]]);
+    fn a_step_back_that_a_leap_soon_makes_up_for_puts_only_the_day_before_in_doubt() {
+        let end = 2 * WEEK;
+        let spans = spans([WEEK..=end, end - 19..=end + 9, end + 30..=end + 40]);
+        assert_eq!(spans, [[end - 24 - LOOK_BACK.as_secs(), end + 30]]);
     }
 
     #[test]
     fn a_slow_boot_after_an_outage_puts_no_more_than_its_step_in_doubt() {
         assert_eq!(spans([100..=5_000, 3_801..=3_803, 7_404..=7_500]), [[3_796, 7_404]]);
+    }
+
+    #[test]
+    fn nor_more_than_a_day_if_its_step_is_short() {
+        let end = 2 * WEEK;
+        let spans = spans([WEEK..=end, end - 99..=end - 97, end + 400..=end + 500]);
+        assert_eq!(spans, [[end - 104 - LOOK_BACK.as_secs(), end + 400]]);
     }
 
     // Known issue: slow-date-at-boot-refuses-history.
@@ -297,6 +347,12 @@ mod tests {
         assert_eq!(spans, [[5_000, 7_404]], "right times are refused");
     }
 
+    #[test]
+    fn a_pause_that_the_leader_has_timed_is_not_blamed_for_a_slow_date() {
+        let dates = [100..=110, 118..=5_000, 4_994..=4_995, 5_003..=5_100];
+        assert_eq!(spans_with_pause(dates, (118, 8)), [[4_989, 5_003]]);
+    }
+
     // Known issue: old-outage-blamed-for-a-slow-date.
     #[test]
     #[should_panic(expected = "right times are refused")]
@@ -305,11 +361,22 @@ mod tests {
         assert!(spans.iter().all(|[after, _]| *after > 4_000), "right times are refused");
     }
 
+    #[test]
+    fn a_log_that_was_founded_with_its_date_ahead_is_in_doubt_from_its_start() {
+        let end = 2 * WEEK;
+        for last in [end - 9, end + 9] {
+            assert_doubted(WEEK + 9, &spans([WEEK..=end, end - 19..=last]));
+        }
+        let later_outage = [WEEK..=end, end - 19..=3 * WEEK, 3 * WEEK + 21..=3 * WEEK + 30];
+        assert_doubted(WEEK + 9, &spans(later_outage));
+    }
+
     // Known issue: lasting-fast-date-is-not-doubted.
     #[test]
     #[should_panic(expected = "is misdated")]
-    fn a_log_that_was_founded_with_its_date_ahead_is_in_doubt_from_its_start() {
-        assert_doubted(WEEK + 9, &spans([WEEK..=2 * WEEK, 2 * WEEK - 19..=2 * WEEK + 9]));
+    fn so_it_is_if_an_outage_as_long_as_its_lead_soon_follows() {
+        let end = 2 * WEEK;
+        assert_doubted(WEEK + 9, &spans([WEEK..=end, end - 19..=end + 9, end + 30..=end + 40]));
     }
 
     #[test]
