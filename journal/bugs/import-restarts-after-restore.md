@@ -8,7 +8,7 @@ Progress from another log was dropped, as if the cluster were empty. A restore s
 
 ## Fix
 The command stops, and names `--restart`. It cannot go on: the backup may lack rows that were acked, and the ids in flight cannot be settled in the new log.
-A cluster with another id is still another import, since one file may rightly go to two.
+[So it does in a cluster with another id](import-restarts-after-usual-restore.md).
 
 ## Test
 `testing/interop/test_transfer.py`, `test_an_import_does_not_begin_again_by_itself_after_a_restore`.

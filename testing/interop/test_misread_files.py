@@ -104,6 +104,8 @@ REFUSED = {
     "joined-with-another-delimiter": ("id,kg\na,2\nid;kg\nb;1,5\n", "line 3 seems"),
     "joined-with-quotes-and-tabs": ('id,kg\na,2\n"id"\t"kg"\nb\t1,5\n', "line 3 seems"),
     "one-short-row": ("id,price,off,n\na,10,1,5,\nb,20,7,\nc,30,3,9,\n", "line 3 has 4 cells"),
+    "one-row-that-fits": ("id,price,off\na,1,50,3\nb,7,50,\nc,2,50,3\n", "more rows have 4"),
+    "one-row-of-full-length": ("id,kg,km,s\na,5,9\nb,1,250,9\nc,5,9\n", "more rows have 3"),
     "one-long-row": ("id,price,off,\na,10,1\nb,1,250,\nc,30,3\n", "line 3 has 4 cells"),
     "ditto-after-a-space": ('id,kg,at\na,1,"Acme, Ltd\nOslo"\nb,2,"\nc, 3, "\n', "lines 4 to 5"),
     "open-quote": ('id,s\na,x\nb,"Big\nc,z\nd,z\n', "line 3: a quote is left open"),
@@ -112,6 +114,8 @@ REFUSED = {
     "title-with-no-gap": ("Sorted by;id\nid;port\na;Oslo\n", "--header-line"),
     "row-for-header": ("ID,lang\nc1,en\nc2,id\nc3,fr\n", 'but has "ID", "lang"'),
     "row-for-another-header": ("code,lang\nc2,id\nc3,fr\n", 'but has "code"'),
+    "two-delimiters": ("id;to,id,kg\na;x,b,1\n", "whether ',' or ';' divides it"),
+    "key-between-a-names-commas": ("id,old\tkg\na,1\t2\n", 'but has "id,old", "kg"'),
     "list-for-header": ("code;langs\nc2;en,id,fr\nc3;a,b,c\n", 'but has "code"'),
 }
 
@@ -143,6 +147,10 @@ def test_a_row_that_only_resembles_a_joint_is_a_bad_row(load: Importer) -> None:
         "a,1,\nid,kg,note\n",
         "1;a;\nkg;id;note\n3;z;x\n",
         "a,1,\n\nid,kg,note\n\nz,3,x\n",
+        "a,1,\nb,2,\n\nid,kg,note\nz,3,x\n",
+        "a,1,x\n\nid,kg,note\nz,3,x\n",
+        "Depot,Oslo,\nWeek,12,\n,,\nid,kg,note\na,1,\n",
+        "Week,12,\n,,\nLoads,,\nid,kg,note\na,1,\n",
         "a,id,\nb,id,\nid,lang,note\nz,en,x\n",
     ],
 )
@@ -152,8 +160,12 @@ def test_rows_above_the_header_are_refused(load: Importer, text: str) -> None:
 
 
 def test_a_spreadsheets_title_needs_no_option(load: Importer) -> None:
-    for title in ["Loads,,", "Depot,Oslo,\nWeek,12,\n,,", "Week,12,\n,,\nLoads,,", ",Weight,"]:
+    for title in ["Loads,,", "Depot:,Oslo,\nWeek:,12,\n,,", "Week 12,,\n,,\nLoads,,", ",Weight,"]:
         assert load(f"{title}\nid,kg,note\na,1,\n") == {"a": {"kg": 1}}
+
+
+def test_commas_in_a_name_do_not_divide_a_file_of_tabs(load: Importer) -> None:
+    assert load("id\tport,id,kg\na\tOslo,7,1\n") == {"a": {"port,id,kg": "Oslo,7,1"}}
 
 
 def test_an_option_chooses_the_reading(load: Importer) -> None:
@@ -260,6 +272,15 @@ def test_undecodable_bytes_make_a_bad_row(load: Importer, encoding: str, bad: by
         assert (load(file, *options), load.status) == ({"b": {"s": "\ufffd"}}, 1)
 
 
+def test_an_encoding_garbles_no_file_that_is_in_utf8(load: Importer) -> None:
+    Path("b.csv").write_text("id,city\nb,Köln\n", encoding="cp1252")
+    text, options = "id,city\na,Zürich\n", ["b.csv", "--encoding=windows-1252"]
+    assert (load(text, *options), load.status) == ({}, 1)
+    assert "a.csv: it is valid UTF-8" in load.said
+    assert load("\ufeff" + text, *options) == {"a": {"city": "Zürich"}, "b": {"city": "Köln"}}
+    assert list(load("id,city\na,Oslo\n", *options)) == ["a", "b"]
+
+
 def test_every_row_of_a_transactional_attribute_is_in_the_history(load: Importer) -> None:
     load("id,status,holder\na,booked,\na,loaded,\na,held,c/1\na,delivered,c/2\n")
     pages = load.cluster.client().history(f"{load.last}a", latest=True)
@@ -315,14 +336,15 @@ def test_a_period_is_refused_and_a_long_decimal_is_noted(load: Importer) -> None
 
 
 def test_an_index_that_pandas_saves_as_a_range_is_a_column(load: Importer) -> None:
-    def indexed(name: str | None) -> pa.Table:
+    def indexed(name: str | int | None) -> pa.Table:
         index = {"kind": "range", "name": name, "start": 2030, "stop": 2020, "step": -5}
-        return pa.table(
-            {"id": [*"ab"]}, metadata={"pandas": json.dumps({"index_columns": [index]})}
-        )
+        pandas = {"index_columns": [index], "attributes": {"fill": float("nan")}}
+        return pa.table({"id": [*"ab"]}, metadata={"pandas": json.dumps(pandas)})
 
     assert load(indexed("year")) == {"a": {"year": 2030}, "b": {"year": 2025}}
     assert load(indexed("year"), "--key=year") == {"2030": {"id": "a"}, "2025": {"id": "b"}}
+    assert 'column "year" is counted from the order of the rows' in load.said
+    assert load(indexed(0))["a"] == {"0": 2030}
     assert (load(indexed("year"), "--ignore=year"), load.status) == ({}, 0)
     assert (load(indexed(None)), load.status) == ({}, 0)
     assert load(indexed("year").slice(1)) == {} and 'column "year" is left out' in load.said

@@ -251,7 +251,10 @@ def test_a_killed_import_goes_on_and_writes_each_row_once_in_order(
         assert written == {str(key): list(range(key, rows, keys)) for key in range(keys)}
 
 
-def test_an_import_does_not_begin_again_by_itself_after_a_restore(tmp_path: Path) -> None:
+@pytest.mark.parametrize("has_new_id", [False, True])
+def test_an_import_does_not_begin_again_by_itself_after_a_restore(
+    tmp_path: Path, has_new_id: bool
+) -> None:
     """It cannot print its result, so it keeps its progress."""
     Path("a.csv").write_text("id,status\na,new\n")
     words = "import", "a.csv", "--key=id"
@@ -262,6 +265,8 @@ def test_an_import_does_not_begin_again_by_itself_after_a_restore(tmp_path: Path
         cluster.run("backup", "--to=backup")
         cluster.main.kill()
         shutil.rmtree(tmp_path / "main")
+        cluster.id += has_new_id
+        cluster.describe(["main"])
         cluster.main.start()
         cluster.run("init", "--found")
         cluster.run("restore", "--from=backup")

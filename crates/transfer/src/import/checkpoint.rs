@@ -6,7 +6,7 @@
 
 use std::fs::{self, File, TryLockError};
 use std::io::Write;
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 use std::sync::{Arc, Mutex};
 
 use anyhow::{Context, Result, bail, ensure};
@@ -76,8 +76,9 @@ impl Checkpoint {
         now: &Bookmark,
     ) -> Result<Self> {
         let options = ImportOptions { files: Vec::new(), ..options.clone() };
-        let hash = codec::fingerprint(&format!("{:?}", (now.cluster, options, versions)));
-        let path = resume.folder.join(format!("import-{hash:016x}.json"));
+        let hash = codec::fingerprint(&format!("{:?}", (options, versions)));
+        let stem = format!("import-{hash:016x}-");
+        let path = resume.folder.join(format!("{stem}{}.json", now.cluster.0));
         let lock = fs::create_dir_all(&resume.folder)
             .and_then(|()| File::create(path.with_extension("lock")))
             .with_context(|| format!("cannot write {}; choose a --progress-dir", path.display()))?;
@@ -98,6 +99,8 @@ impl Checkpoint {
                 .with_context(|| format!("{} is damaged; {RESTART_ADVICE}", path.display()))?;
             earlier.check_resumable_by(&resume.holder, now)?;
             progress = Progress { holder: progress.holder, ..earlier };
+        } else if !resume.restart {
+            check_none_is_unfinished(&resume.folder, &stem)?;
         }
         Ok(Self { path, _lock: lock, progress: Mutex::new(progress), saved: Mutex::default() })
     }
@@ -144,6 +147,28 @@ impl Checkpoint {
             .and_then(|()| fs::remove_file(self.path.with_extension("lock")))
             .with_context(|| format!("cannot remove {}", self.path.display()))
     }
+}
+
+/// A restore may give a cluster another id. Nothing then tells it from one that has none of the rows.
+fn check_none_is_unfinished(folder: &Path, stem: &str) -> Result<()> {
+    for entry in fs::read_dir(folder)? {
+        let path = entry?.path();
+        let name = path.file_name().unwrap_or_default().to_string_lossy();
+        if !name.starts_with(stem) || !name.ends_with(".json") {
+            continue;
+        }
+        // One file may go to two clusters at once.
+        let lock = File::open(path.with_extension("lock"));
+        let is_running = lock.is_ok_and(|it| it.try_lock_shared().is_err());
+        ensure!(
+            is_running || !path.try_exists()?,
+            "this import is unfinished in a cluster with another id. If this one has been restored \
+             from that, it may have some of the rows; {RESTART_ADVICE}. That import's progress is \
+             in {}",
+            path.display()
+        );
+    }
+    Ok(())
 }
 
 impl Progress {

@@ -12,6 +12,7 @@ use meridian_model::{Changes, Key, Name, Value, ValueRef, limits};
 
 use super::csv::CsvFile;
 use super::parquet::ParquetFile;
+use super::text::check_encoding;
 use super::types::{ColumnType, Evidence};
 use super::{ImportOptions, folders, json_lines};
 use crate::Observer;
@@ -109,6 +110,7 @@ impl Survey<'_> {
     fn add(&mut self, path: &Path, columns: &mut IndexSet<String>) -> Result<Source> {
         let (options, mut in_folders) = (self.options, folders::columns(path)?);
         let ending = path.extension().unwrap_or_default().to_string_lossy().to_lowercase();
+        check_encoding(path, options.encoding.filter(|_| ending != "parquet"))?;
         let (format, own) = match &*ending {
             "csv" | "tsv" | "txt" => {
                 let file = CsvFile::survey(path, self)?;

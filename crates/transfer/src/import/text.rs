@@ -5,6 +5,7 @@ use std::fs::File;
 use std::io::{self, BufRead, BufReader, Cursor, Read};
 use std::path::Path;
 
+use anyhow::{Result, ensure};
 use encoding_rs::{Decoder, DecoderResult, Encoding, UTF_8};
 
 use super::source::RowResult;
@@ -47,6 +48,30 @@ impl Read for TextFile {
         }
         self.decoded.read(buffer)
     }
+}
+
+/// One `encoding` is given for all the files, and would garble one that is in UTF-8.
+pub(super) fn check_encoding(path: &Path, encoding: Option<&'static Encoding>) -> Result<()> {
+    let Some(encoding) = encoding.filter(|it| *it != UTF_8 && it.is_ascii_compatible()) else {
+        return Ok(());
+    };
+    if Encoding::for_bom(BufReader::new(File::open(path)?).fill_buf()?).is_some() {
+        return Ok(());
+    }
+    let mut is_ascii = true;
+    for byte in BufReader::new(TextFile::open(path, None)?).bytes() {
+        match byte? {
+            MALFORMED => return Ok(()),
+            byte => is_ascii &= byte.is_ascii(),
+        }
+    }
+    ensure!(
+        is_ascii,
+        "it is valid UTF-8, which --encoding would garble; import it without that, or if it is \
+         {} after all, save it as UTF-8 first",
+        encoding.name()
+    );
+    Ok(())
 }
 
 pub(super) fn utf8(bytes: &[u8]) -> RowResult<&str> {

@@ -52,6 +52,7 @@ impl Header {
         let samples: Vec<_> =
             DELIMITERS.iter().map(|it| Sample::new(&text, *it, options)).try_collect()?;
         let mut all = Vec::from_iter(samples.iter().flat_map(Sample::candidates));
+        all.retain(|it| !has_bare_tab(it.record));
         if let Some(line) = options.header_line {
             all.retain(|it| it.record.line == line);
             ensure!(!all.is_empty(), "no row starts on line {line}, for --header-line");
@@ -72,6 +73,14 @@ impl Header {
         let (record, line) = (found.record.clone(), found.record.line);
         ensure!(!record.runs_on, "line {line}: a quote is left open");
         let readings = all.iter().filter(|it| it.record.line == line && it.record.cells.len() > 1);
+        let mut delimiters = readings.clone().filter(|it| place_of(key, it.record).is_some());
+        if let Some((one, other)) = delimiters.next_tuple() {
+            let [one, other] = [one, other].map(|it| char::from(it.dialect.delimiter));
+            bail!(
+                "line {line} names the key, whether {one:?} or {other:?} divides it; rename the \
+                 column that has the key's name as a part of its own"
+            );
+        }
         if let Some(rival) = readings.filter_map(|it| it.rival_above(key)).next() {
             bail!(
                 "line {line} names the key, but line {} may be the header: {}. Correct --key, or \
@@ -253,21 +262,19 @@ impl Candidate<'_> {
         (!is_title).then_some(first)
     }
 
-    /// A record above that would write a value if it were below, and that no gap sets apart.
+    /// A record above that would write a value if it were below, and is no label such as `Depot:`.
     fn row_above(&self, key: &[u8]) -> Option<&Record> {
         let key_place = place_of(key, self.record)?;
-        let is_double_spaced = self.next.is_some_and(|it| it.follows_gap);
-        let upwards = self.above.iter().chain([self.record]).rev().tuple_windows();
-        let adjoining = upwards.take_while(|(below, _)| is_double_spaced || !below.follows_gap);
-        let rows = adjoining.map(|(_, above)| above).filter(|it| {
+        let rows = self.above.iter().filter(|it| {
             it.cells.len() >= self.record.width()
                 && !is_blank(&it.cells[key_place])
                 && filled(it) > 1
+                && !it.cells[0].trim_ascii().ends_with(b":")
         });
         match rows.exactly_one() {
             // A spreadsheet saves the title `Sorted by,id` with as many cells as the table has.
             Ok(only) => place_of(key, only).is_none().then_some(only),
-            Err(rows) => rows.last(),
+            Err(mut rows) => rows.next(),
         }
     }
 }
@@ -287,6 +294,12 @@ fn is_padded(text: &[u8], header: &Candidate) -> Result<bool> {
         }
     }
     Ok(false)
+}
+
+/// Names often have commas in them, but a tab outside quotes is there to divide them.
+fn has_bare_tab(record: &Record) -> bool {
+    let mut names = labels(record).enumerate();
+    names.any(|(place, name)| name.contains(&b'\t') && !record.quoted.contains(&place))
 }
 
 /// A record's cells as names. Behind a byte-order mark, the parser has left quotes in place.

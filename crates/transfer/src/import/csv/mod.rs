@@ -95,14 +95,17 @@ impl CsvFile {
         let (own, mut lengths) = (header.names.len(), BTreeMap::new());
         while let Some(record) = records.next()? {
             let found = record.cells.len();
-            if header.has_row(record) && found >= header.record.width() && record.width() <= own {
-                let (rows, _first_line) = lengths.entry(found).or_insert((0_u64, record.line));
+            if header.has_row(record) {
+                let is_whole = found >= header.record.width() && record.width() <= own;
+                let (rows, _first_line) =
+                    lengths.entry((found, is_whole)).or_insert((0_u64, record.line));
                 *rows += 1;
             }
         }
-        let nearest = lengths.iter().min_by_key(|(cells, _)| cells.abs_diff(own));
-        let Some((&cells, &(rows, line))) = nearest else { return Ok(own) };
-        if let Some((other, (_, first))) = lengths.iter().find(|(_, (others, _))| *others > rows) {
+        let whole = lengths.iter().filter(|((_, is_whole), _)| *is_whole);
+        let nearest = whole.min_by_key(|((cells, _), _)| cells.abs_diff(own));
+        let Some((&(cells, _), &(rows, line))) = nearest else { return Ok(own) };
+        if let Some(((other, _), (_, first))) = lengths.iter().find(|(_, (more, _))| *more > rows) {
             bail!(
                 "line {line} has {cells} cells, but more rows have {other}, as line {first} does, \
                  and either may have values in the wrong columns; give each row the header's {own}"

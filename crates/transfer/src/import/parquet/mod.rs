@@ -137,6 +137,14 @@ impl ParquetFile {
                  rows; save it with index=True"
             ));
         }
+        if let Some((RangeIndex { name, .. }, usage)) = &self.index
+            && *usage != ColumnUse::Ignored
+        {
+            survey.note(format!(
+                "column {name:?} is counted from the order of the rows, since pandas saved it as a \
+                 range; it is wrong if another tool has sorted them, so save it with index=True"
+            ));
+        }
         let names = names.chain(index.iter().map(|it| &*it.name));
         Ok(Surveyed { names: names.map(String::from).collect(), is_export: is_export(metadata) })
     }
