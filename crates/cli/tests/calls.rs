@@ -237,3 +237,14 @@ async fn changes_to_one_attribute_apply_in_the_order_of_their_flags() {
     let read = shell.json("read e", 0).await;
     assert_eq!(["n", "m"].map(|it| read["entities"]["e"][it]["value"].clone()), [15, 16]);
 }
+
+#[tokio::test]
+async fn quotes_around_a_key_mean_the_same_in_every_command() {
+    let shell = Shell::open().await;
+    shell.run(r#"write "k/1" n=1"#, 0).await;
+    shell.run(r#"transact --if "k/1.n"=1 --set "k/1.n"=2"#, 0).await;
+    for command in ["read", "history", "scan"] {
+        let bare = shell.run(&format!("{command} k/1"), 0).await;
+        assert_eq!(shell.run(&format!(r#"{command} "k/1""#), 0).await, bare);
+    }
+}

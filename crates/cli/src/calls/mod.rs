@@ -3,7 +3,7 @@
 mod query;
 mod repeats;
 mod show;
-mod syntax;
+pub(crate) mod syntax;
 mod watch;
 mod write;
 

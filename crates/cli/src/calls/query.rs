@@ -9,7 +9,6 @@ use meridian_model::{
 
 use super::ConnectionArgs;
 use super::syntax::{self, SearchTermArg};
-use crate::attributes::listed_name;
 
 /// A command has no bookmark from the one before it. So that people see what they have just
 /// written, it asks for the latest snapshot unless it is told otherwise.
@@ -85,10 +84,10 @@ pub(super) fn response(client: &Client, reply: Reply) -> CallResponse {
 #[command(after_help = "Example:\n  meridian read slot/7 slot/8 -a holder")]
 pub(crate) struct ReadArgs {
     /// Keys, such as shipment/1
-    #[arg(required = true)]
+    #[arg(required = true, value_parser = syntax::key)]
     entities: Vec<Key>,
     /// Only these attributes
-    #[arg(short, long, value_delimiter = ',', value_parser = listed_name, alias = "attribute")]
+    #[arg(short, long, value_delimiter = ',', value_parser = syntax::attribute, alias = "attribute")]
     attributes: Vec<Name>,
     #[command(flatten)]
     snapshot: SnapshotArgs,
@@ -116,13 +115,13 @@ pub(crate) struct SearchArgs {
     #[arg(value_parser = syntax::term)]
     terms: Vec<SearchTermArg>,
     /// Sort by this ordered attribute; hits that lack it come last
-    #[arg(long, value_name = "ATTRIBUTE")]
+    #[arg(long, value_name = "ATTRIBUTE", value_parser = syntax::attribute)]
     sort: Option<Name>,
     /// Put the greatest first
     #[arg(long, requires = "sort")]
     descending: bool,
     /// Show these attributes of each hit
-    #[arg(short, long, value_delimiter = ',', value_parser = listed_name, alias = "attribute")]
+    #[arg(short, long, value_delimiter = ',', value_parser = syntax::attribute, alias = "attribute")]
     attributes: Vec<Name>,
     /// Count the hits of all pages; with --limit 0, do only that
     #[arg(long)]
@@ -176,6 +175,7 @@ fn add_choice(Search { equals, filters, .. }: &mut Search, name: Name, value: Va
 #[command(after_help = "Example:\n  meridian scan shipment/ --limit 20")]
 pub(crate) struct ScanArgs {
     /// How their keys start [default: every entity]
+    #[arg(value_parser = syntax::key)]
     prefix: Option<Key>,
     #[command(flatten)]
     paging: PagingArgs,
@@ -225,6 +225,7 @@ fn joined(mut parts: Vec<(Key, EntityState)>) -> Vec<(Key, EntityState)> {
 #[derive(clap::Args)]
 pub(crate) struct HistoryArgs {
     /// The entity's key, such as shipment/1
+    #[arg(value_parser = syntax::key)]
     entity: Key,
     #[command(flatten)]
     paging: PagingArgs,

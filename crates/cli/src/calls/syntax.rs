@@ -64,7 +64,7 @@ fn clause(text: &str) -> Parsed<Option<Clause<'_>>> {
     if name.is_empty() {
         return Err("a name must come before the operator, in the same argument".into());
     }
-    Ok(Some(Clause { name: unquoted(name)?, operator, operand }))
+    Ok(Some(Clause { name: one_name(name)?, operator, operand }))
 }
 
 /// An attribute, an entity or a field. Wholly in JSON's quotes, it may have any character.
@@ -78,6 +78,14 @@ fn unquoted(text: &str) -> Parsed<String> {
     serde_json::from_str(text).map_err(|_| {
         format!(r#"double quotes must enclose all of {text}, as in "slot/8.A+" or "pipe/6\".kg""#)
     })
+}
+
+/// A name where a list may have been meant. Taken for one name, a list would check or change nothing.
+fn one_name(text: &str) -> Parsed<String> {
+    if text.contains(',') && !text.contains('"') {
+        return Err(format!("{text} looks like a list; give each apart, or one as {text:?}"));
+    }
+    unquoted(text)
 }
 
 fn no_operator(signs: &str) -> String {
@@ -147,11 +155,16 @@ fn assignment<'a>(text: &'a str, shape: &str) -> Parsed<Clause<'a>> {
 
 /// A field that is read. Only a write's [`target`] can be in brackets.
 fn field(text: &str) -> Parsed<Field> {
-    let field = split_field(text)?;
-    if [text, &field.entity].into_iter().filter_map(in_brackets).any(|it| it.contains('.')) {
+    let field = split_field(plain(text)?)?;
+    plain(&field.entity)?;
+    Ok(field)
+}
+
+fn plain(text: &str) -> Parsed<&str> {
+    if in_brackets(text).is_some_and(|it| it.contains('.')) {
         return Err("only the entity that is written can be [ENTITY.ATTRIBUTE]; give a key".into());
     }
-    Ok(field)
+    Ok(text)
 }
 
 fn in_brackets(text: &str) -> Option<&str> {
@@ -160,13 +173,23 @@ fn in_brackets(text: &str) -> Option<&str> {
 
 fn split_field(text: &str) -> Parsed<Field> {
     let (entity, attribute) = text.rsplit_once('.').ok_or("expected ENTITY.ATTRIBUTE")?;
-    Ok(Field::new(entity, attribute))
+    Ok(Field::new(entity, one_attribute(attribute)?))
+}
+
+fn one_attribute(name: &str) -> Parsed<&str> {
+    let why = "only --read takes * for every attribute; name each one";
+    if name == "*" { Err(why.into()) } else { Ok(name) }
+}
+
+/// One that is given by itself, or in a list such as `holder, slot`.
+pub(super) fn attribute(text: &str) -> Parsed<Name> {
+    Ok(one_attribute(&unquoted(text.trim())?)?.into())
 }
 
 /// `ATTRIBUTE=VALUE`.
 pub(super) fn change(text: &str) -> Parsed<(Name, Option<Value>)> {
     let clause = assignment(text, "ATTRIBUTE=VALUE")?;
-    Ok((clause.name.as_str().into(), clause.value()?))
+    Ok((one_attribute(&clause.name)?.into(), clause.value()?))
 }
 
 #[derive(Clone, Debug, PartialEq)]
@@ -201,8 +224,12 @@ pub(super) fn idempotency_key(text: &str) -> Parsed<IdempotencyKey> {
 /// `ENTITY.ATTRIBUTE@POSITION`, or `ENTITY.*@POSITION`.
 pub(super) fn read(text: &str) -> Parsed<Read> {
     let (seen, position) = seen_at(text).ok_or("expected ENTITY.ATTRIBUTE@POSITION")?;
-    let Field { entity, attribute } = field(&unquoted(seen.trim())?)?;
-    let attributes = if attribute == "*" { Selection::All } else { Selection::only([attribute]) };
+    let seen = one_name(seen.trim())?;
+    if let Some(entity) = seen.strip_suffix(".*") {
+        return Ok(Read { entity: plain(entity)?.into(), attributes: Selection::All, position });
+    }
+    let Field { entity, attribute } = field(&seen)?;
+    let attributes = Selection::only([attribute]);
     Ok(Read { entity, attributes, position })
 }
 
@@ -216,7 +243,8 @@ pub(super) fn search(text: &str) -> Parsed<SearchRead> {
     Ok(SearchRead::new(attribute, wanted, position, Vec::new()))
 }
 
-pub(super) fn hit(text: &str) -> Parsed<Key> {
+/// An entity's key, or the start of one.
+pub(crate) fn key(text: &str) -> Parsed<Key> {
     Ok(unquoted(text)?.as_str().into())
 }
 
@@ -264,11 +292,11 @@ pub(super) fn add(text: &str) -> Parsed<WriteIntent> {
 }
 
 pub(super) fn copy(text: &str) -> Parsed<WriteIntent> {
-    edit(text, |source| field(&unquoted(source.operand)?).map(Edit::Copy))
+    edit(text, |source| field(&one_name(source.operand)?).map(Edit::Copy))
 }
 
 pub(super) fn remove(text: &str) -> Parsed<WriteIntent> {
-    Ok(WriteIntent { target: target(&unquoted(text)?)?, remove: true, edits: Vec::new() })
+    Ok(WriteIntent { target: target(&one_name(text)?)?, remove: true, edits: Vec::new() })
 }
 
 #[cfg(test)]
@@ -323,7 +351,7 @@ mod tests {
         let copied = update("k==").copy("old", Field::new("k==", "new"));
         assert_eq!(copy(r#""k==.old"="k==.new""#), Ok(copied.into()));
         assert_eq!(remove(r#""k==""#), remove("k=="));
-        assert_eq!(hit(r#""k==""#), Ok("k==".into()));
+        assert_eq!(key(r#""k==""#), Ok("k==".into()));
         assert_eq!(set(r#""6\".n"=1"#), Ok(update("6\"").set("n", 1).into()));
         assert_eq!(set("'t Zand.n=1"), Ok(update("'t Zand").set("n", 1).into()));
     }
@@ -336,6 +364,27 @@ mod tests {
             assert!(read(&format!("{name}@7")).is_err(), "{name}");
             assert!(copy(&format!("a.n={name}")).is_err() && remove(name).is_err(), "{name}");
         }
+    }
+
+    #[test]
+    fn a_list_is_not_taken_for_one_name() {
+        for name in ["e.a,b", "e.a, b", "e.a,f.b", "e,f.a", "e.a@7,f.b", "e.{a,b}"] {
+            assert!(read(&format!("{name}@7")).is_err(), "{name}");
+            assert!(condition(&format!("{name}=null")).is_err(), "{name}");
+            assert!(set(&format!("{name}=1")).is_err() && change(&format!("{name}=1")).is_err());
+            assert!(copy(&format!("a.n={name}")).is_err() && remove(name).is_err(), "{name}");
+        }
+        assert_eq!(read(r#""e.a,b"@7"#).map(|it| it.attributes), Ok(Selection::only(["a,b"])));
+    }
+
+    #[test]
+    fn a_star_is_refused_wherever_it_is_not_every_attribute() {
+        for name in ["e.* ", r#""e.*""#] {
+            assert!(condition(&format!("{name}=null")).is_err(), "{name}");
+            assert!(set(&format!("{name}=null")).is_err(), "{name}");
+            assert!(copy(&format!("a.n={name}")).is_err(), "{name}");
+        }
+        assert!(change("* =null").is_err() && attribute("*").is_err());
     }
 
     #[test]

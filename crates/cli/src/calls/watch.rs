@@ -8,6 +8,7 @@ use meridian_model::api::Reply;
 use meridian_model::query::KeyFilter;
 use meridian_model::{Buckets, Key, Position};
 
+use super::syntax;
 use super::{CliClient, ConnectionArgs, query, show};
 use crate::output;
 
@@ -15,10 +16,10 @@ use crate::output;
 #[command(after_help = "Example:\n  meridian watch --prefix shipment/ --after 800")]
 pub(crate) struct WatchArgs {
     /// Only this entity
-    #[arg(long)]
+    #[arg(long, value_parser = syntax::key)]
     entity: Option<Key>,
     /// Only keys that start like this
-    #[arg(long)]
+    #[arg(long, value_parser = syntax::key)]
     prefix: Option<Key>,
     /// Only one of N equal shares of the entities, from 0/N
     #[arg(long, value_name = "I/N", value_parser = watch::share)]

@@ -17,6 +17,7 @@ use super::{ConnectionArgs, syntax};
 #[command(after_help = "Example:\n  meridian write shipment/1 status=loaded pallets=12 note=null")]
 pub(crate) struct WriteArgs {
     /// The entity's key, such as shipment/1
+    #[arg(value_parser = syntax::key)]
     entity: Key,
     /// A value is read as JSON if it can be, and otherwise as a string; null removes the attribute
     #[arg(required = true, value_name = "ATTRIBUTE=VALUE", value_parser = syntax::change)]
@@ -75,7 +76,7 @@ struct TransactionParts {
     #[arg(long, value_name = "ATTRIBUTE=VALUE@POSITION", value_parser = syntax::search)]
     search: Vec<SearchRead>,
     /// A hit of the --search before it
-    #[arg(long, value_name = "ENTITY", value_parser = syntax::hit)]
+    #[arg(long, value_name = "ENTITY", value_parser = syntax::key)]
     hit: Vec<Key>,
     /// Decline the transaction unless this holds; also != < <= > >=, and null is absent
     #[arg(long = "if", value_name = "FIELD=VALUE", value_parser = syntax::condition)]

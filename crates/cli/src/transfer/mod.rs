@@ -16,7 +16,7 @@ use serde_json::json;
 use tokio::runtime::Runtime;
 
 use self::progress::TransferProgress;
-use crate::calls::ConnectionArgs;
+use crate::calls::{ConnectionArgs, syntax};
 use crate::context::{Exit, GlobalArgs};
 
 /// Long enough to outlast a failover or a restart.
@@ -34,8 +34,8 @@ pub(crate) struct ImportArgs {
     #[arg(long, value_name = "COLUMN")]
     key: String,
     /// Put this before each key
-    #[arg(long, value_name = "TEXT")]
-    prefix: Option<String>,
+    #[arg(long, value_name = "TEXT", value_parser = syntax::key)]
+    prefix: Option<Key>,
     /// Leave this column out; may be repeated
     #[arg(long, value_name = "COLUMN")]
     ignore: Vec<String>,
@@ -77,7 +77,7 @@ pub(crate) struct ExportArgs {
     #[arg(long, value_name = "POSITION")]
     at: Option<u64>,
     /// Only the entities whose keys start with this
-    #[arg(long, value_name = "TEXT")]
+    #[arg(long, value_name = "TEXT", value_parser = syntax::key)]
     prefix: Option<Key>,
     #[command(flatten)]
     connection: ConnectionArgs,
@@ -99,7 +99,7 @@ fn state_folder() -> Option<PathBuf> {
 
 pub(crate) fn import(context: &GlobalArgs, args: ImportArgs) -> Result<Exit> {
     let ImportArgs { files, key, ignore: ignored, text, null: nulls, encoding, restart, .. } = args;
-    let prefix = args.prefix.unwrap_or_default();
+    let prefix = args.prefix.unwrap_or_default().to_string();
     if prefix.len() >= limits::KEY_BYTES {
         return Ok(context.usage_error("--prefix leaves no room for a key"));
     }
