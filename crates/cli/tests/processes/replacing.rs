@@ -84,3 +84,20 @@ async fn a_cut_keeps_an_empty_node_unready_but_serving_and_leaves_the_others_rea
     fleet.local.undo(&cut).await.unwrap();
     fleet.until_passes("west-2", "/readyz").await;
 }
+
+#[tokio::test]
+async fn a_node_that_is_cut_off_from_its_region_is_taken_from_the_balancer() {
+    let fleet = Fleet::start().await;
+    let cut = |target: &str| FaultSpec { kind: FaultKind::Cut, target: target.into(), ms: None };
+    fleet.until_passes("east-1", "/servingz").await;
+    fleet.local.inject(&cut("west")).await.unwrap();
+    let of_node = fleet.local.inject(&cut("east-1")).await.unwrap();
+    let fails = async || fleet.probe("east-1", "/servingz").await.filter(|(code, _)| *code == 503);
+    let (_, body) = eventually("east-1 fails the probe", fails).await;
+    assert!(body.contains("hears no other"), "{body}");
+    for node in ["east-2", "west-1"] {
+        fleet.until_passes(node, "/servingz").await;
+    }
+    fleet.local.undo(&of_node).await.unwrap();
+    fleet.until_passes("east-1", "/servingz").await;
+}

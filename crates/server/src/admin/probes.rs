@@ -1,9 +1,10 @@
 //! The probes for orchestrators and load balancers, which go by the status code alone.
 //!
-//! Neither fails for an election, a backlog, a cut or a busy moment: a node that is dropped for those
-//! only moves its load to others. The body lists every role's trouble, whatever the code.
+//! Neither fails for an election, a backlog, a region's cut or a busy moment: a node that is dropped for
+//! those only moves its load to others. The body lists every role's trouble, whatever the code.
 
 use std::sync::atomic::Ordering;
+use std::time::Duration;
 
 use axum::http::StatusCode;
 use meridian_model::Peer;
@@ -13,6 +14,9 @@ use super::Admin;
 use crate::status::RoleStatus;
 
 pub(super) type ProbeAnswer = (StatusCode, String);
+
+/// Hubs send at every heartbeat, so a node that hears none of its region for this long is cut off.
+const ISOLATED_AFTER: Duration = Duration::from_secs(3);
 
 /// Passes once the node knows its roles and every one is refilled, so that another machine may be
 /// replaced. Nothing relies on the shards that are building or retiring, so they do not count.
@@ -37,7 +41,16 @@ pub(super) async fn serving(admin: &Admin) -> ProbeAnswer {
     if !admin.layout().inboxes.keys().any(is_gateway) {
         return (StatusCode::SERVICE_UNAVAILABLE, "this node has no gateway\n".into());
     }
-    probe(admin, None, is_gateway).await
+    let wait = is_isolated(admin).then(|| "this node hears no other of its region\n".into());
+    probe(admin, wait, is_gateway).await
+}
+
+/// Its own hub would keep its gateway in touch, though that can take no write.
+fn is_isolated(admin: &Admin) -> bool {
+    let cluster = admin.cluster();
+    let hubs = cluster.hosted_by(admin.index).filter(|it| matches!(it, Peer::Hub { .. }));
+    2 * hubs.count() <= cluster.lanes().len()
+        && admin.transport.local.region_silence() >= ISOLATED_AFTER
 }
 
 /// It fails if the node itself has something to `wait` for.

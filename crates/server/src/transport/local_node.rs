@@ -1,6 +1,7 @@
 //! This node's end of every connection: who it is, and where it delivers what it receives.
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use arc_swap::ArcSwap;
 use meridian_api::trust::Keyring;
@@ -25,6 +26,8 @@ pub(crate) struct LocalNode {
     /// See [`Hello::process`].
     pub(super) process: u64,
     pub(super) processes: RemoteProcesses,
+    /// Shared by the connections within its region.
+    pub(super) neighbours: Arc<Contact>,
     pub(crate) keyring: Option<Arc<Keyring>>,
     pub(crate) agent: Inbox,
     pub(crate) threads: Executors,
@@ -76,8 +79,13 @@ impl LocalNode {
     pub(super) fn meet(&self, host: usize, process: u64) -> Arc<Contact> {
         match self.is_member_abroad(host) {
             true => self.processes.meet(&self.cluster(), host, process),
-            false => Arc::default(),
+            false => Arc::clone(&self.neighbours),
         }
+    }
+
+    /// For how long nothing has come from any other node of its region.
+    pub(crate) fn region_silence(&self) -> Duration {
+        self.neighbours.silence()
     }
 
     pub(super) fn name(&self, host: usize) -> String {

@@ -7,6 +7,7 @@
 
 use std::collections::VecDeque;
 use std::sync::{Arc, Mutex};
+use std::time::Duration;
 
 use foldhash::HashMap;
 use meridian_model::Cluster;
@@ -37,6 +38,10 @@ impl Contact {
         *lock(&self.heard_at) = Instant::now();
         !self.fenced.initialized()
     }
+
+    pub(super) fn silence(&self) -> Duration {
+        lock(&self.heard_at).elapsed()
+    }
 }
 
 #[derive(Default)]
@@ -63,7 +68,7 @@ impl RemoteProcesses {
         if is_new && known.len() > 1 {
             for at in cluster.nodes_in(cluster.region_of(host)) {
                 let Some(node) = nodes.get_mut(&at) else { continue };
-                if at == host || lock(&node.contact.heard_at).elapsed() >= RECEIPT_INTERVAL {
+                if at == host || node.contact.silence() >= RECEIPT_INTERVAL {
                     let _ = std::mem::take(&mut node.contact).fenced.set(());
                 }
             }
