@@ -47,4 +47,3 @@ Two second readers found these less strict. None has been put back yet.
 | `snapshots_of_a_stopped_region_lose_no_ack…` | That the region acks with no operator. It now vouches, since a restarted region waits for a new record to be folded. |
 | `every_gateway_has_the_balancers_name_after_a_removal` | A removal before `secrets confirm`, which still fails. |
 | `a_survivor_that_goes_back_a_release_is_sponsored` | A node that was killed, which still waits. |
-| those that use `Small`, in `test_postgres.py` | Edition 1. |

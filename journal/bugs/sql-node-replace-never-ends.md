@@ -15,4 +15,4 @@ Refusing such moves came first. It ended the hang, but left the node irreplaceab
 `test_a_node_that_keeps_a_copy_is_replaced`, alive and dead, and `test_a_repair_leaves_a_divided_copy_healthy`, in `testing/interop/test_postgres_upkeep.py`.
 
 ## Cost
-It is refused until edition 2 is written, since a leader of 0.2.0 would run both copies. SQL stands still while the heir checks the rows. Two URLs that spell one schema differently are not seen through.
+It is refused until edition 2 is written, since a leader of 0.2.0 would run both copies. SQL stands still while the heir checks the rows. [Two spellings of one schema](other-spelling-stops-sql.md) were a later bug.

@@ -11,6 +11,7 @@ import shutil
 import signal
 import time
 from contextlib import suppress
+from functools import partial
 
 import httpx
 import pytest
@@ -37,9 +38,9 @@ MAIN += [f"{kind}/{n}" for kind in ["stripe", "kv", "index", "archive", "stream"
 class Small(Cluster):
     """One region. `main` has every role, and each of two more nodes keeps a shard in PostgreSQL."""
 
-    def __init__(self, folder, stack, url, env=None):
+    def __init__(self, folder, stack, url, env=None, *, edition=2):
         self.dir, self.file, self.stack, self.env = folder, folder / "cluster.toml", stack, env
-        self.id, self.nodes = random.getrandbits(48), {}
+        self.id, self.nodes, self.edition = random.getrandbits(48), {}, edition
         folder.mkdir(exist_ok=True)
         self.main = self.add("main", roles=MAIN)
         self.sql = [self.add(f"sql-{n}", roles=[f"kv/{n}"], postgres=url) for n in (0, 1)]
@@ -61,7 +62,8 @@ class Small(Cluster):
 
     def describe(self, names):
         lines = [f"id = {self.id}", 'regions = ["east"]', "replicas = 1", "stripes = 2"]
-        lines += ["edition = 2", "shards = { kv = 2, index = 2, archive = 2, stream = 2 }"]
+        lines += [f"edition = {self.edition}"]
+        lines += ["shards = { kv = 2, index = 2, archive = 2, stream = 2 }"]
         for name in names:
             lines += ["[[nodes]]", *(f"{k} = {json.dumps(v)}" for k, v in self.nodes[name].items())]
         self.file.write_text("\n".join(lines))
@@ -89,6 +91,12 @@ class Small(Cluster):
 
     def seedings(self, node):
         return sum(self.metric(node, "seedings_total"))
+
+
+@pytest.fixture(params=[1, 2], ids="edition-{}".format)
+def small(request):
+    """Makes a `Small`. One that was founded by 0.2.0 writes edition 1 until its upgrade ends."""
+    return partial(Small, edition=request.param)
 
 
 def churn(client, keys):
@@ -150,8 +158,8 @@ def test_every_query_sees_one_position_whatever_is_killed(tables, postgres, own,
     assert digests["agree"] and any(it["copy"] == 1 for it in digests["copies"])
 
 
-def test_an_import_is_seen_whole_or_not_at_all_though_it_is_killed(tables, stack, tmp_path):
-    cluster = Small(tmp_path, stack, tables.url).found().grow()
+def test_an_import_is_seen_whole_or_not_at_all_though_it_is_killed(small, tables, stack, tmp_path):
+    cluster = small(tmp_path, stack, tables.url).found().grow()
     # `status` fails while no node is listening.
     cluster.main.until_logged("serves clients", 2)
     eventually("it is healthy", cluster.is_healthy)
@@ -179,8 +187,10 @@ def test_an_import_is_seen_whole_or_not_at_all_though_it_is_killed(tables, stack
     assert tables.at(position) == entities
 
 
-def test_it_joins_a_running_cluster_and_can_stand_in_for_lost_copies(tables, stack, tmp_path):
-    cluster = Small(tmp_path, stack, tables.url).found()
+def test_it_joins_a_running_cluster_and_can_stand_in_for_lost_copies(
+    small, tables, stack, tmp_path
+):
+    cluster = small(tmp_path, stack, tables.url).found()
     cluster.load(2_000)
     client, keys = cluster.client(), [f"shipment/{n}" for n in range(40)]
 
@@ -214,8 +224,8 @@ def test_it_joins_a_running_cluster_and_can_stand_in_for_lost_copies(tables, sta
     assert cluster.sql[0].logged("damaged") and tables.query("SELECT 1 FROM mine")
 
 
-def test_a_machine_that_was_replaced_does_not_take_its_shard_back(tables, stack, tmp_path):
-    cluster = Small(tmp_path, stack, tables.url).found().grow()
+def test_a_machine_that_was_replaced_does_not_take_its_shard_back(small, tables, stack, tmp_path):
+    cluster = small(tmp_path, stack, tables.url).found().grow()
     tables.at(cluster.client().write(update("a").set(n=1)))
     old, owner = cluster.sql[0], "SELECT boot FROM meridian.shards WHERE shard = 0"
     old.signal(signal.SIGSTOP)
@@ -242,8 +252,8 @@ def test_a_machine_that_was_replaced_does_not_take_its_shard_back(tables, stack,
 
 
 @pytest.mark.parametrize("log", ["restored", "founded again"])
-def test_sql_shows_nothing_of_a_copy_that_its_log_disputes(tables, stack, tmp_path, log):
-    cluster = Small(tmp_path, stack, tables.url).found().grow()
+def test_sql_shows_nothing_of_a_copy_that_its_log_disputes(small, tables, stack, tmp_path, log):
+    cluster = small(tmp_path, stack, tables.url).found().grow()
     main, folder, client = cluster.main, tmp_path / "main", cluster.client()
     tables.at(client.write(update("slot").set(holder="nobody")))
     main.kill()
@@ -273,8 +283,8 @@ def test_sql_shows_nothing_of_a_copy_that_its_log_disputes(tables, stack, tmp_pa
     assert tables.at(last) == held
 
 
-def test_sql_shows_a_lost_branch_only_until_one_of_its_nodes_runs(tables, stack, tmp_path):
-    cluster = Small(tmp_path, stack, tables.url).found().grow()
+def test_sql_shows_a_lost_branch_only_until_one_of_its_nodes_runs(small, tables, stack, tmp_path):
+    cluster = small(tmp_path, stack, tables.url).found().grow()
     main, folder, client = cluster.main, tmp_path / "main", cluster.client()
     tables.at(client.write(update("slot").set(holder="nobody")))
     main.kill()
@@ -295,7 +305,7 @@ def test_sql_shows_a_lost_branch_only_until_one_of_its_nodes_runs(tables, stack,
 
 
 @pytest.mark.parametrize("setting", ["fsync", "full_page_writes"])
-def test_a_server_that_may_lose_commits_is_not_used(stack, tmp_path, setting):
+def test_a_server_that_may_lose_commits_is_not_used(small, stack, tmp_path, setting):
     tables = Tables(stack.enter_context(Postgres()))
 
     def turn(value):
@@ -303,7 +313,7 @@ def test_a_server_that_may_lose_commits_is_not_used(stack, tmp_path, setting):
         tables.query("SELECT pg_reload_conf()")
         eventually("it is reloaded", lambda: tables.query(f"SHOW {setting}") == (value,))
 
-    cluster = Small(tmp_path, stack, tables.url).found().grow()
+    cluster = small(tmp_path, stack, tables.url).found().grow()
     client = cluster.client()
     tables.at(client.write(update("slot").set(holder="first")))
     turn("off")
@@ -315,8 +325,8 @@ def test_a_server_that_may_lose_commits_is_not_used(stack, tmp_path, setting):
     assert tables.at(last) == {"slot": {"holder": "second"}}
 
 
-def test_it_holds_what_postgresql_cannot_spell(tables, stack, tmp_path):
-    client = Small(tmp_path, stack, tables.url).found().grow().client()
+def test_it_holds_what_postgresql_cannot_spell(small, tables, stack, tmp_path):
+    client = small(tmp_path, stack, tables.url).found().grow().client()
     odd = {"\0": "a\0'\\u0000", "\1": b"\0", "least": -(2**63), "tiny": 5e-324, "flag": False}
     updates = [update("\0").set(odd), update("\1\1").set(a=1), update("\0" * 512).set(a=2)]
     assert tables.at(client.write_if([], updates).position) == {
@@ -330,15 +340,17 @@ def test_it_holds_what_postgresql_cannot_spell(tables, stack, tmp_path):
     }
 
 
-def test_it_checks_the_servers_certificate_and_whose_tables_they_are(tables, stack, tmp_path):
+def test_it_checks_the_servers_certificate_and_whose_tables_they_are(
+    small, tables, stack, tmp_path
+):
     url, trust = f"{tables.url}?sslmode=require", {"SSL_CERT_FILE": str(tables.postgres.authority)}
-    wary = Small(tmp_path / "wary", stack, url).found().grow()
+    wary = small(tmp_path / "wary", stack, url).found().grow()
     wary.sql[0].until_logged("UnknownIssuer")
     assert wary.client().write(update("unharmed").set(n=1))
 
-    first = Small(tmp_path / "first", stack, url, trust).found().grow()
+    first = small(tmp_path / "first", stack, url, trust).found().grow()
     assert tables.at(first.client().write(update("a").set(n=1))) == {"a": {"n": 1}}
-    Small(tmp_path / "other", stack, url, trust).found().grow().sql[0].until_logged(
+    small(tmp_path / "other", stack, url, trust).found().grow().sql[0].until_logged(
         "another cluster"
     )
     command = [BINARY, "demo", "--postgres", tables.url, "--dir", tmp_path / "demo"]
@@ -346,6 +358,7 @@ def test_it_checks_the_servers_certificate_and_whose_tables_they_are(tables, sta
     assert demo.child.wait(60) == 1 and demo.logged("another cluster")
     twin = first.add("twin", roles=["kv/0"], postgres=url)
     first.describe(first.nodes)
+    first.main.restart()
     stack.enter_context(twin).until_logged("kept by sql-0 of this cluster")
     careless = first.add("careless", roles=["kv/0"], postgres=url.replace("@", ":hunter2@"))
     first.describe(first.nodes)
@@ -353,36 +366,40 @@ def test_it_checks_the_servers_certificate_and_whose_tables_they_are(tables, sta
     assert careless.logged("PGPASSWORD") and not careless.logged("hunter2")
 
 
-def test_a_url_may_name_certificates_as_for_psql(tables, stack, tmp_path):
+def test_a_url_may_name_certificates_as_for_psql(small, tables, stack, tmp_path):
     server, pem = tables.postgres, tables.postgres.client_pem
     roots = str(server.authority).replace("/", "%2F")
     url = f"{tables.url}?sslmode=verify-full&sslrootcert={roots}&sslcert={pem}&sslkey={pem}"
-    small = Small(tmp_path, stack, url).found().grow()
-    assert tables.at(small.client().write(update("a").set(n=1))) == {"a": {"n": 1}}
+    cluster = small(tmp_path, stack, url).found().grow()
+    assert tables.at(cluster.client().write(update("a").set(n=1))) == {"a": {"n": 1}}
     assert tables.query("SELECT 1 FROM pg_stat_ssl WHERE client_dn LIKE '%CN=meridian'")
 
-    misnamed = small.add("misnamed", roles=["kv/0"], postgres=url.replace("127.0.0.1", "localhost"))
-    plain = small.add("plain", roles=["kv/0"], postgres=url.replace("verify-full", "prefer"))
-    small.describe(small.nodes)
+    misnamed = cluster.add(
+        "misnamed", roles=["kv/0"], postgres=url.replace("127.0.0.1", "localhost")
+    )
+    plain = cluster.add("plain", roles=["kv/0"], postgres=url.replace("verify-full", "prefer"))
+    cluster.describe(cluster.nodes)
+    cluster.main.restart()
     stack.enter_context(misnamed).until_logged("not valid for name")
     assert stack.enter_context(plain).child.wait(60) == 1 and plain.logged("sslmode=verify-full")
 
 
-def test_it_works_through_pgbouncer_and_notices_a_dropped_schema(tables, stack, tmp_path):
+def test_it_works_through_pgbouncer_and_notices_a_dropped_schema(small, tables, stack, tmp_path):
     def through(*settings: str) -> str:
         pooler = stack.enter_context(PgBouncer(tables.postgres, *settings))
         return tables.url.replace(f":{tables.postgres.port.number}/", f":{pooler.port.number}/")
 
-    small = Small(tmp_path, stack, through()).found().grow()
-    assert tables.at(small.client().write(update("a").set(n=1))) == {"a": {"n": 1}}
+    cluster = small(tmp_path, stack, through()).found().grow()
+    assert tables.at(cluster.client().write(update("a").set(n=1))) == {"a": {"n": 1}}
 
     url = through("ignore_startup_parameters = options") + "?options=-csearch_path%3Dother"
-    misled = small.add("misled", roles=["kv/0"], postgres=url)
-    small.describe(small.nodes)
+    misled = cluster.add("misled", roles=["kv/0"], postgres=url)
+    cluster.describe(cluster.nodes)
+    cluster.main.restart()
     stack.enter_context(misled).until_logged("dropped the URL's search_path")
 
 
-def test_a_frozen_server_is_left_for_the_next_in_the_url(tables, stack, tmp_path):
+def test_a_frozen_server_is_left_for_the_next_in_the_url(small, tables, stack, tmp_path):
     first, name = stack.enter_context(Postgres()), tables.url.rpartition("/")[2]
     with first.connect() as connection:
         connection.execute(f"CREATE DATABASE {name}")
@@ -391,7 +408,7 @@ def test_a_frozen_server_is_left_for_the_next_in_the_url(tables, stack, tmp_path
     url = tables.url.replace("@", f"@127.0.0.1:{first.port.number},") + "?connect_timeout=3"
     old = copy.copy(tables)
     old.url = tables.url.replace(f":{tables.postgres.port.number}/", f":{first.port.number}/")
-    client = Small(tmp_path, stack, url).found().grow().client()
+    client = small(tmp_path, stack, url).found().grow().client()
     assert old.at(client.write(update("a").set(n=1))) == {"a": {"n": 1}}
     stack.callback(first.signal, signal.SIGCONT)
     stack.callback(first.freeze, signal.SIGCONT)
@@ -400,12 +417,12 @@ def test_a_frozen_server_is_left_for_the_next_in_the_url(tables, stack, tmp_path
     assert tables.at(client.write(update("b").set(n=2))) == {"a": {"n": 1}, "b": {"n": 2}}
 
 
-def test_a_cluster_is_founded_and_restored_while_its_database_is_down(stack, tmp_path):
+def test_a_cluster_is_founded_and_restored_while_its_database_is_down(small, stack, tmp_path):
     with Cluster.alone(tmp_path / "old") as old:
         old.run("write", "a", "n=1")
         old.run("backup", "--to", tmp_path / "backup")
     nowhere = f"postgresql://nobody@127.0.0.1:{stack.enter_context(Port()).number}/none"
-    new = Small(tmp_path / "new", stack, nowhere)
+    new = small(tmp_path / "new", stack, nowhere)
     new.describe(new.nodes)
     for node in new.main, *new.sql:
         stack.enter_context(node)

@@ -11,7 +11,7 @@ from contextlib import ExitStack
 import pytest
 from meridian import update
 
-from harness import BINARY, Process, eventually
+from harness import BINARY, PATIENCE, Process, eventually
 from known_issues import open_bug
 from servers import Postgres
 from test_nodes import free_machine
@@ -150,11 +150,13 @@ def test_a_copy_gives_way_to_one_in_another_schema(tables, stack, tmp_path):
     add = ["node", "add", f"east={join(cluster, 'new', stack)}", "--name", "new", "--postgres"]
     for url, why in [
         (tables.url, "already keeps kv/0"),
+        (tables.url.replace("127.0.0.1", "localhost"), "is kept by sql-0"),
+        (f"{tables.url}?options=-csearch_path%3Dmeridian", "is kept by sql-0"),
         (tables.url.replace("@", ":secret@"), "PGPASSWORD"),
         ("postgres://db?no_such_option=1", "malformed"),
     ]:
         command = [BINARY, *add, url, "--cluster", cluster.file]
-        refused = subprocess.run(command, capture_output=True, text=True, check=False)
+        refused = subprocess.run(command, capture_output=True, text=True, timeout=PATIENCE)
         assert refused.returncode == 1
         assert why in refused.stderr
     assert cluster.run("status")["configuration"] == 0
@@ -183,6 +185,26 @@ def test_a_node_that_keeps_a_copy_is_replaced(tables, stack, tmp_path, is_dead):
     assert tables.at(write(cluster, "b")) == {"a": {"n": 1}, "b": {"n": 1}}
     assert tables.query("SELECT node FROM meridian.shards WHERE shard = 0") == ("heir",)
     eventually("the cluster is healthy", cluster.is_healthy)
+
+
+def test_a_removed_node_that_hears_nobody_leaves_its_heirs_row_alone(tables, stack, tmp_path):
+    cluster = Small(tmp_path, stack, tables.url).found().grow()
+    tables.at(write(cluster))
+    eventually("the cluster is healthy", cluster.is_healthy)
+    old, heir = cluster.sql
+    old.kill()
+    cluster.run("node", "remove", "sql-0")
+    tables.at(write(cluster))
+    heir.kill()
+    cluster.main.kill()
+
+    def is_taken():
+        return tables.query("SELECT node FROM meridian.shards WHERE shard = 0") != ("sql-1",)
+
+    old.log = tmp_path / "removed.log"
+    old.start()
+    eventually("it waits or opens", lambda: old.logged("waits for a message") or is_taken())
+    assert not is_taken()
 
 
 def test_a_repair_leaves_a_divided_copy_healthy(tables, stack, tmp_path):

@@ -28,6 +28,18 @@ def test_a_view_that_is_dropped_comes_back(
         eventually("SQL goes on", partial(has_reached, tables, write(cluster)))
 
 
+def subscribe(source: Tables, copy: Tables, published: str, first: str = "SELECT") -> None:
+    """The subscriber runs `first` once it has the schema."""
+    programs = postgres_programs()
+    dump = subprocess.check_output([programs / "pg_dump", "-Fc", "--schema-only", source.url])
+    subprocess.run([programs / "pg_restore", "-d", copy.url], input=dump, check=True)
+    source.query(f"CREATE PUBLICATION p FOR {published}")
+    source.query("SELECT pg_create_logical_replication_slot('s', 'pgoutput')")
+    copy.query(first)
+    origin = f"CONNECTION '{source.url}' PUBLICATION p"
+    copy.query(f"CREATE SUBSCRIPTION s {origin} WITH (create_slot = false)")
+
+
 def test_a_logical_subscriber_refuses_until_it_has_both_tables(tmp_path: Path) -> None:
     with ExitStack() as stack:
         postgres = stack.enter_context(Postgres())
@@ -37,16 +49,29 @@ def test_a_logical_subscriber_refuses_until_it_has_both_tables(tmp_path: Path) -
         postgres.restart()
         cluster = Small(tmp_path, stack, source.url).found().grow()
         source.at(write(cluster))
-        programs = postgres_programs()
-        dump = subprocess.check_output([programs / "pg_dump", "-Fc", "--schema-only", source.url])
-        subprocess.run([programs / "pg_restore", "-d", copy.url], input=dump, check=True)
-        source.query("CREATE PUBLICATION p FOR ALL TABLES")
-        source.query("SELECT pg_create_logical_replication_slot('s', 'pgoutput')")
-        copy.query("ALTER TABLE meridian.versions ADD CONSTRAINT held_back CHECK (false)")
-        origin = f"CONNECTION '{source.url}' PUBLICATION p"
-        copy.query(f"CREATE SUBSCRIPTION s {origin} WITH (create_slot = false)")
+        hold_back = "ALTER TABLE meridian.versions ADD CONSTRAINT held_back CHECK (false)"
+        subscribe(source, copy, "ALL TABLES", hold_back)
         eventually("it has `shards`", lambda: write(cluster) and has_reached(copy, 1))
         with pytest.raises(psycopg.Error, match="no position"), postgres.connect(copy.url) as it:
             it.execute(COUNT)
         copy.query("ALTER TABLE meridian.versions DROP CONSTRAINT held_back")
         eventually("it has both", lambda: write(cluster) and copy.query(COUNT) == (1,))
+
+
+@pytest.mark.parametrize("published", ["ALL TABLES", "TABLE meridian.versions, meridian.shards"])
+def test_a_logical_subscriber_follows_a_table_that_is_made_again(
+    tmp_path: Path, published: str
+) -> None:
+    with ExitStack() as stack:
+        postgres = stack.enter_context(Postgres())
+        source, copy = Tables(postgres), Tables(postgres)
+        source.query("ALTER SYSTEM SET wal_level = logical")
+        postgres.restart()
+        cluster = Small(tmp_path, stack, source.url).found().grow()
+        source.at(write(cluster))
+        subscribe(source, copy, published)
+        eventually("it follows", lambda: write(cluster) and copy.query(COUNT) == (1,))
+        assert source.query("DROP TABLE meridian.versions CASCADE") == ()
+        position = write(cluster, "b")
+        eventually("it goes on", lambda: write(cluster) and has_reached(copy, position))
+        assert eventually("it answers", lambda: write(cluster) and copy.query(COUNT)) == (2,)

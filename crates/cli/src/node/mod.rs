@@ -65,6 +65,7 @@ pub(crate) async fn run(context: &GlobalArgs, command: NodeCommand) -> Result<Ex
     name_obstacles(&status.cluster);
     status = await_open_regions(status, &regions).await?;
     let rehearsal = request.plan(&status.cluster, &status)?;
+    request.check_schema_is_free(&rehearsal.cluster)?;
     if !request.newcomers.is_empty() {
         let admitted = admit(context, &status.cluster, &rehearsal.cluster, &mut request).await?;
         status = progress::await_newcomers(admitted, &request.newcomers).await?;

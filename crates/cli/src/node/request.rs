@@ -105,6 +105,18 @@ impl NodeRequest {
         copies.try_for_each(|copy| PgShard::of(&plan.cluster, copy).map(drop))
     }
 
+    /// Only the database can tell that two URLs name one schema. If it is out of this command's
+    /// reach, the new node still refuses the schema.
+    pub(super) fn check_schema_is_free(&self, planned: &Cluster) -> Result<()> {
+        let first = self.newcomers.first().filter(|_| self.adds_sql_copy);
+        let Some(node) = first.map(|it| number_of(planned, &it.name)).transpose()? else {
+            return Ok(());
+        };
+        let Some(copy) = planned.hosted_by(node).next() else { return Ok(()) };
+        let why = PgShard::of(planned, copy)?.and_then(|it| it.other_owner());
+        why.map_or(Ok(()), |why| Err(anyhow::Error::msg(why)))
+    }
+
     pub(super) fn involves(&self, cluster: &Cluster, it: &Move) -> bool {
         let name = |node: usize| &cluster.nodes()[node].name;
         self.newcomers.iter().any(|node| node.name == *name(it.to))

@@ -29,7 +29,8 @@ use std::path::Path;
 use std::sync::{Arc, Mutex};
 
 use anyhow::{Context, Result, ensure};
-use meridian_model::{Cluster, ClusterId, Format, FormatRegistry, Peer, codec};
+use meridian_model::cluster::RoleName;
+use meridian_model::{Cluster, ClusterId, Format, FormatRegistry, Peer, StoreKind, codec};
 use meridian_protocol::BootId;
 
 use self::address::{PgHost, PgUrl};
@@ -44,6 +45,7 @@ pub struct PgShard {
     cluster: ClusterId,
     node: String,
     /// The nodes that may have handed the copy over: they have a database, and no copy of this shard.
+    /// One with another URL must have no copy at all, or two spellings of a schema would share it.
     predecessors: Vec<String>,
     /// Its place in its set.
     shard: u16,
@@ -71,10 +73,12 @@ impl PgShard {
         let database = url.hosts().with_context(malformed)?;
         let set = cluster.set_of(peer).expect("the cluster has this copy");
         let (shard, shards) = (set.nth(shard).expect("it is of that set"), set.count);
+        let is_kv = |role: &RoleName| matches!(role, RoleName::Store(StoreKind::Kv, _));
         let predecessors = cluster.nodes().iter().filter(|it| {
             it.region == cluster.nodes()[host].region
                 && it.postgres.is_some()
                 && !it.roles.contains(&peer.into())
+                && (it.postgres == cluster.nodes()[host].postgres || !it.roles.iter().any(is_kv))
         });
         let predecessors = predecessors.map(|it| it.name.clone()).collect();
         Ok(Some(Self { database, cluster: cluster.id(), node, predecessors, shard, shards }))
@@ -95,6 +99,11 @@ impl PgShard {
     /// Checks that the copy could be opened now, and changes nothing.
     pub fn check(&self) -> Result<(), StoreError> {
         write::begin_claim(&PgLease::new(self, BootId(0))).map(drop)
+    }
+
+    /// Why the copy would be refused its schema. `None` also if the database cannot be asked.
+    pub fn other_owner(&self) -> Option<String> {
+        write::other_owner(&mut PgConnection::open(&self.database).ok()?, self).ok()?
     }
 
     /// Makes the copy empty. Its rows stay, unread, until the log or a sibling replaces them.
