@@ -98,3 +98,11 @@ Only those that could lose data or give a wrong answer. "By reading" means that 
 | The drill: `node replace` said that its replacement "already has a hub" | The refusal is right, and now says why | The paused node's repair had taken the newcomer. `a_replacement_that_a_repair_has_taken_is_refused_with_the_dead_nodes_name`, in `crates/steward/src/tests.rs`. |
 | The drill: "r1/archive/5.0 did not save" names neither S3 nor a node | Fixed | The message names both (`crates/admin/src/backup.rs`). |
 | The drill: a reshard took 75 s beside a paused S3 | It must wait, and now says for what | New shards replay the archive, which was on that S3. [commands-wait-without-a-name](bugs/commands-wait-without-a-name.md) |
+| `import` skips rows above a header and a blank row. | Reproduced, and fixed. | [rows-above-a-gap-are-skipped](bugs/rows-above-a-gap-are-skipped.md) |
+| `import` starts over in a restored cluster with another id. | Reproduced, and fixed. | [import-restarts-after-usual-restore](bugs/import-restarts-after-usual-restore.md) |
+| `--read 'e.a,b@P'` checks one attribute. | Reproduced, and fixed. | [star-or-list-checks-nothing](bugs/star-or-list-checks-nothing.md) |
+| `write` keeps quotes that `transact` drops. | Reproduced, and fixed. | [write-keeps-a-keys-quotes](bugs/write-keeps-a-keys-quotes.md) |
+| A TSV file is split on its header's commas. | Reproduced, and fixed. | [tsv-is-split-on-commas](bugs/tsv-is-split-on-commas.md) |
+| A removed PostgreSQL node takes its heir's row. | Reproduced, and fixed. | [removed-node-takes-its-heirs-row](bugs/removed-node-takes-its-heirs-row.md) |
+| `node add --postgres` takes another spelling of a URL in use. | Reproduced, and fixed. | [other-spelling-stops-sql](bugs/other-spelling-stops-sql.md) |
+| A wrong `in_every_send` is a false "no effect". | Reproduced, and fixed. | [renewed-token-calls-a-commit-invalid](bugs/renewed-token-calls-a-commit-invalid.md) |

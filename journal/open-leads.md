@@ -3,14 +3,9 @@
 Independent tests of the fixes left these. Each comes from reading the code, unless it says that it was seen. [The drill](drill.md#leads) has more.
 
 ## These could lose data or give a wrong answer
-- A removed PostgreSQL node that was restarted seemed to take its heir's row for 1.5 s. Try it cut off from its peers.
 - A rebuilt region replays its table of ids from a snapshot, and may forget other names than the original did.
-- `import` still skips rows above a header, with a note, if a blank row follows them. Into a restored cluster with another id, it starts over with no note.
-- `--read 'e.a,b@P'` checks one attribute named `a,b`. Seen once each: `write` keeps quotes round a key that `transact` drops, and a TSV file was split on its header's commas.
-- A wrong `in_every_send` would be a false "no effect". No independent test has tried it.
 
 ## These could stop progress
-- Seen once: `node add --postgres` took another spelling of a URL that was in use, and SQL then stood still.
 - Seen once, on a crowded machine: a stall of 36 s after two regions of five restarted.
 
 ## From the first reports on 0.2.0

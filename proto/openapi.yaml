@@ -866,7 +866,7 @@ components:
             retry_after_ms: {type: integer, minimum: 0}
             in_every_send:
               type: boolean
-              description: With `invalid`. The request itself is at fault, so no send of it has taken effect, or will.
+              description: With `invalid`. The request itself is at fault, so no send of it has taken effect, or will. With `forbidden`, no send with this token has.
             look_after:
               $ref: "#/components/schemas/Position"
               description: With `too_old` for an id that has a stamp. If its request ever took effect, the stream has the id after this position.

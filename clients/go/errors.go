@@ -57,7 +57,8 @@ type failure struct {
 	Error
 	RetryAfterMs int64     `json:"retry_after_ms"`
 	LookAfter    *Position `json:"look_after"`
-	// InEverySend is the exception: the request itself is invalid, so no send of it has run.
+	// InEverySend is the exception: the request itself is invalid, so no send of it has run. If it
+	// is forbidden, none with this token has.
 	InEverySend bool `json:"in_every_send"`
 }
 

@@ -40,6 +40,8 @@ const (
 	mostRestamps = 4
 	// A gateway answers within two minutes.
 	longestSend = 125 * time.Second
+	// A gateway reads no more, and so cannot say whether a larger body is invalid in every send.
+	mostBodyBytes = 8 << 20
 )
 
 var errSlow = errors.New("the gateway is running, but slow to answer")
@@ -130,6 +132,9 @@ func (d *delivery) send(ctx context.Context) {
 	}
 	bookmark := d.client.bookmarks.with(d.anchor)
 	body, err := d.json(bookmark, time.Until(d.deadline))
+	if len(body) > mostBodyBytes {
+		err = invalid("the body is larger than %d bytes", mostBodyBytes)
+	}
 	if err != nil {
 		if !errors.As(err, &d.final) {
 			d.final = &Error{Code: ErrInvalid, Message: err.Error()}
@@ -268,8 +273,9 @@ func (d *delivery) takeError(to target, status int, it *failure) {
 			return
 		}
 	}
-	if it.InEverySend {
-		d.wasRelayed = false
+	// A proxy's repeats all had one token, but an earlier send of ours may have had another.
+	d.wasRelayed = d.wasRelayed && !it.InEverySend
+	if it.InEverySend && it.Code == ErrInvalid {
 		for _, part := range d.open() {
 			part.mayHaveRun = false
 		}

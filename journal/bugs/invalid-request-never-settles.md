@@ -17,6 +17,7 @@ So the gateway adds `in_every_send` to an `invalid` that follows from the reques
 ## Cost
 A field in errors, in JSON and in protobuf. A release that changes a limit on writes must gate that on an edition, or gateways would disagree during its upgrade.
 
-## What is left
-A body of over 8 MiB is not read, so the gateway cannot tell that its bookmark was not what made it too large. A transaction whose values pass 2 MiB depends on the state, which a late copy may find smaller. Ending either doubt needs the log to record the id as spent, which is a new kind of entry.
-`test_a_huge_request_whose_first_answer_was_lost_is_settled_as_invalid`, in `testing/interop/test_settling.py`, is expected to fail.
+## Requests that are too large
+A body of over 8 MiB is not read, so a gateway cannot tell that its bookmark was not what made it too large. Python and Go now refuse to send one, as Rust did, so no doubt arises.
+A transaction whose values pass 2 MiB depends on the state, and was thought to need a new kind of entry. But the certifiers already remember that outcome under its id, so it has `in_every_send`.
+The test is `test_so_is_one_that_is_too_large`, in `testing/interop/test_scenarios.py`.

@@ -22,6 +22,7 @@ LONGEST_REQUEST_LINE = 8 << 10
 ERRORS = {
     "invalid": (400, "invalid"),
     "unauthenticated": (401, "unauthenticated"),
+    "forbidden": (403, "forbidden"),
     "too_old": (410, "too_old"),
     "overloaded": (429, "refused"),
     "unavailable": (503, "refused"),

@@ -301,6 +301,26 @@ def test_an_invalid_request_is_settled_as_invalid(scene: Scene, own: str, fault:
     assert failure(lambda: client("transact").transact(["set", "", "n", 1])) == "invalid"
 
 
+def huge_copies(scene: Scene, own: str) -> list[list]:
+    """Steps that need over 2 MiB of stored values."""
+    for name in "abc":
+        scene.set(f"{own}huge", **{name: "x" * 900_000})
+    return [["copy", own, name, f"{own}huge", name] for name in "abc"]
+
+
+def test_so_is_one_that_is_too_large(scene: Scene, own: str) -> None:
+    client = scene.client(scene.faulty(write=Script(lose_answer), transact=Script(lose_answer)))
+    assert failure(lambda: client.write(own, note="x" * (9 << 20))) == "invalid"
+    assert failure(lambda: client.transact(*huge_copies(scene, own))) == "invalid"
+
+
+def test_a_forbidden_resend_ends_no_doubt(scene: Scene, own: str) -> None:
+    """The first send may have had a stronger token."""
+    script = Script(lose_answer, then=lambda call: call.error("forbidden", in_every_send=True))
+    client = scene.client(scene.faulty(transact=script))
+    assert failure(lambda: client.transact(["increment", own, "n"])) == "unknown"
+
+
 def test_a_stale_stamp_is_replaced(scene: Scene, own: str) -> None:
     script = Script(lambda call: call.error("too_old", look_after=0))
     assert {scene.client(scene.faulty(write=script)).write(own, n=1): 1} == scene.history(own)
@@ -426,10 +446,17 @@ def test_a_stale_run_that_is_invalid_is_run_again(scene: Scene, own: str, step: 
     assert failure(lambda: client.transact(["get", own, "n"], step)) == "invalid"
 
 
-def test_so_is_one_whose_commit_an_http_proxy_passed_on(scene: Scene, own: str) -> None:
-    client = scene.client(scene.faulty(transact=lambda call: call.forward().replace(DIRECT, b"")))
-    steps = ["expect", own, "n", None], ["overtake", own, "n", 5], ["set", "", "n", 1]
-    assert failure(lambda: client.transact(*steps)) == "aborted"
+@pytest.mark.parametrize("fault", ["malformed", "too large", "forbidden"])
+def test_so_is_one_whose_commit_an_http_proxy_passed_on(scene: Scene, own: str, fault: str) -> None:
+    def relay(call: Call) -> bytes:
+        answer = call.error(fault, in_every_send=True) if fault == "forbidden" else call.forward()
+        return answer.replace(DIRECT, b"")
+
+    client = scene.client(scene.faulty(transact=relay))
+    malformed: list[list] = [["set", "", "n", 1]]
+    writes = huge_copies(scene, own) if fault == "too large" else malformed
+    stale = ["expect", own, "n", None], ["overtake", own, "n", 5]
+    assert failure(lambda: client.transact(*stale, *writes)) == "aborted"
 
 
 @pytest.mark.parametrize("pipelined", [False, True], ids=["turns", "chains"])

@@ -11,11 +11,10 @@ from contextlib import ExitStack
 
 import httpx
 import pytest
-from meridian import AsyncClient, Client, Invalid, Refused, TooOld, Unknown, update
+from meridian import AsyncClient, Client, Refused, TooOld, Unknown, update
 
 from faulty_gateway import FaultyGateway
 from harness import PATIENCE
-from known_issues import open_bug
 from servers import Proxy
 from test_postgres import Small
 from test_privacy import secured
@@ -94,16 +93,6 @@ def test_a_gateway_that_is_unavailable_gives_the_connection_back_to_the_balancer
     refused = read("west-1", {"meridian-region": served.headers["meridian-region"]})
     assert (served.headers.get("connection") == "close") == (served.status_code == 503)
     assert (refused.status_code, refused.headers.get("connection")) == (503, "close")
-
-
-@open_bug("invalid-request-never-settles", "it may yet take effect", Unknown)
-def test_a_huge_request_whose_first_answer_was_lost_is_settled_as_invalid(demo, own):
-    with Proxy(demo.url("east-1"), lose_answers) as proxy, Client(proxy.address) as client:
-        prepared = client.prepare_write(update(own).set(note="x" * (9 << 20)))
-        leave_in_doubt(client, prepared)
-        proxy.meddle = pass_on
-        with pytest.raises(Invalid):
-            client.with_timeout(30).settle(prepared)
 
 
 def test_a_forgotten_batch_is_found_by_a_token_with_two_prefixes(tmp_path):

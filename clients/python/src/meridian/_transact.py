@@ -36,7 +36,6 @@ from ._errors import (
     Refused,
     TooOld,
     Unknown,
-    is_in_every_send,
 )
 from ._own_writes import OwnWrites
 from ._resend import PreparedRequest, Steps
@@ -408,7 +407,7 @@ class BaseAttempt:
             outcome = yield from self._deliver(prepared)
         except (Invalid, Denied) as error:
             # A proxy may have repeated it, and a check would take its own commit for a conflict.
-            if not (prepared._is_direct or is_in_every_send(error)):
+            if not (prepared._is_direct or error._in_every_send):
                 raise
             # A pending value may be why, or a stale one.
             if own and (self._conditions or self._writes) and (yield from self._confirm()) is None:
