@@ -53,7 +53,8 @@ def test_a_batch_that_is_cancelled_before_it_has_a_stamp_can_be_settled(demo, ow
 
 @pytest.mark.parametrize("is_batch", [False, True])
 def test_one_settles_refusal_does_not_end_the_doubt_of_another(demo, own, is_batch):
-    sends, first_came, ran, doubted = itertools.count(), *(threading.Event() for _ in range(3))
+    sends = itertools.count()
+    first_came, ran, doubted = (threading.Event() for _ in range(3))
 
     def meddle(call):
         """The second send runs while the first is held, if it may be sent then."""
