@@ -66,7 +66,7 @@ pub async fn finish_upgrade(cluster: &Arc<Cluster>) -> Result<(ClusterStatus, bo
             format!("{why}: {}. {outcome}", names(&cluster, nodes))
         };
         let is_early = since.elapsed() < PATIENCE;
-        match upgrade(&status).next_step() {
+        match upgrade(&status).next_step_towards(Edition::NEWEST) {
             _ if status.nodes.iter().all(Result::is_err) => bail!("no node answers"),
             UpgradeStep::Done => return Ok((status, has_changed)),
             UpgradeStep::Outdated(nodes) => {

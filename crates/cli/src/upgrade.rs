@@ -24,7 +24,7 @@ pub(crate) async fn run(
         format!("The upgrade is finished. The cluster writes edition {edition} of the formats.")
     } else {
         format!(
-            "The cluster already writes edition {edition} of the formats, and no node knows a later one."
+            "The cluster already writes edition {edition} of the formats, and no node that answers knows a later one."
         )
     };
     context.print(&json!({"edition": edition, "changed": has_changed}), &text);

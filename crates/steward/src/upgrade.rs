@@ -90,6 +90,15 @@ impl<'a> Upgrade<'a> {
         }
     }
 
+    /// The same, for a command whose own build knows this edition. A silent node may know it too.
+    pub fn next_step_towards(&self, known: Edition) -> UpgradeStep {
+        let silent = self.nodes(|it| it.is_none() && self.cluster.editions().written < known);
+        match self.next_step() {
+            UpgradeStep::Done if !silent.is_empty() => UpgradeStep::Silent(silent),
+            step => step,
+        }
+    }
+
     fn nodes(&self, is_wanted: impl Fn(Option<NodeEditions>) -> bool) -> Vec<usize> {
         self.answers.iter().filter(|(_, it)| is_wanted(*it)).map(|(node, _)| *node).collect()
     }
@@ -112,6 +121,16 @@ mod tests {
             Some(NodeEditions { newest, in_force: Editions { required, written } })
         });
         (upgrade.phase(), upgrade.next_step())
+    }
+
+    #[test]
+    fn a_command_does_not_take_silent_nodes_to_run_the_old_release() {
+        let file = ClusterFile::compact(ClusterId(1), &["east"], 3, 1);
+        let cluster = Cluster::new(ClusterFile { edition: Edition(1), ..file }).unwrap();
+        let old = NodeEditions { newest: Edition(1), in_force: cluster.editions() };
+        let upgrade = Upgrade::of(&cluster, |node| (node == 2).then_some(old));
+        assert_eq!(upgrade.next_step_towards(Edition(2)), Silent(vec![0, 1]));
+        assert_eq!(upgrade.next_step_towards(Edition(1)), Done);
     }
 
     #[test]
