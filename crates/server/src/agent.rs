@@ -45,7 +45,7 @@ pub(crate) async fn run(supervisor: &mut Supervisor, repair_after: Duration) -> 
         let own = NodeReport {
             roles: roles.clone(),
             leftovers: supervisor.leftovers().await?,
-            disk: lock(&admin.disk_use).clone(),
+            disk: admin.disk_use(),
             balancer_names: keyring.and_then(|it| it.status().balancer_names),
             ..NodeReport::default()
         };
@@ -84,8 +84,8 @@ fn publish_impasses(admin: &Admin, impasses: Vec<Impasse>) {
 async fn measure_disk(admin: Arc<Admin>, folder: Arc<NodeFolder>) {
     loop {
         let folder = Arc::clone(&folder);
-        let measured = spawn_blocking(move || folder.disk_use()).await;
-        *lock(&admin.disk_use) = measured.ok();
+        let measured = spawn_blocking(move || folder.folder_sizes()).await;
+        *lock(&admin.folder_sizes) = measured.ok();
         sleep(MEASURE_EVERY).await;
     }
 }

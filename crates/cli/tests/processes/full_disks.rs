@@ -199,6 +199,27 @@ async fn searches_go_on_when_every_copy_of_an_index_has_a_full_disk() {
 }
 
 #[tokio::test]
+async fn a_disk_has_nothing_to_spare_as_soon_as_it_is_full_and_something_once_it_is_freed() {
+    let demo = DemoProcess::with("--idle");
+    demo.fault("kill west-1");
+    let disk = SmallDisk::give(&demo, "west-1");
+    demo.heal().await;
+    let spare_bytes = async || {
+        let node = demo.cluster.node_named("west-1").unwrap();
+        let is_measured = |it: &ClusterStatus| it.disks().any(|(at, _)| at == node);
+        let status = wait_for(&demo.cluster, TIMEOUT, is_measured).await.unwrap();
+        status.disks().find(|(at, _)| *at == node).unwrap().1.spare_bytes
+    };
+    spare_bytes().await;
+    disk.fill();
+    status_says(&demo, "west-1 has a full disk").await;
+    assert_eq!(spare_bytes().await, 0);
+    disk.free();
+    demo.heal().await;
+    assert!(spare_bytes().await > 0);
+}
+
+#[tokio::test]
 async fn nodes_that_start_on_full_disks_wait_for_room() {
     let demo = DemoProcess::start();
     let disks = small_disks_in_the_west(&demo).await;

@@ -7,6 +7,7 @@ mod probes;
 mod single_flight;
 pub(crate) mod status_log;
 
+use std::collections::BTreeMap;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::{Arc, Mutex};
 use std::time::Duration;
@@ -58,7 +59,8 @@ pub(crate) struct Admin {
     pub(crate) is_draining: Arc<AtomicBool>,
     /// Empty while the node has no gateway.
     pub(crate) front: ArcSwapOption<FrontEnd>,
-    pub(crate) disk_use: Mutex<Option<DiskUse>>,
+    /// As they were last measured.
+    pub(crate) folder_sizes: Mutex<Option<BTreeMap<RoleName, u64>>>,
     pub(crate) impasses: Mutex<Vec<Impasse>>,
     pages: CachedPages,
 }
@@ -82,7 +84,7 @@ impl Admin {
         metrics: Metrics,
         space: Arc<SpaceMonitor>,
     ) -> Arc<Self> {
-        let (is_stopping, is_draining, front, disk_use, impasses, pages) = Default::default();
+        let (is_stopping, is_draining, front, folder_sizes, impasses, pages) = Default::default();
         Self {
             index,
             version,
@@ -93,7 +95,7 @@ impl Admin {
             is_confirmed: false.into(),
             is_draining,
             front,
-            disk_use,
+            folder_sizes,
             impasses,
             pages,
         }
@@ -150,13 +152,19 @@ impl Admin {
         self.layout().inboxes.get(&to).is_some_and(|inbox| inbox.offer(InboxItem::Input(input), 0))
     }
 
+    /// The free space is of this moment, since commands and stewards refuse and give up by it.
+    pub(crate) fn disk_use(&self) -> Option<DiskUse> {
+        let spare_bytes = self.space.status().free_bytes.saturating_sub(2 * self.space.reserve());
+        Some(DiskUse { spare_bytes, folders: lock(&self.folder_sizes).clone()? })
+    }
+
     /// Also starts the probes, so that a later request can report any that did not complete.
     async fn status(&self) -> NodeStatus {
         let probes = |peer: &&Peer| matches!(peer, Peer::Gateway { .. } | Peer::Stripe { .. });
         for peer in self.layout().inboxes.keys().filter(probes) {
             self.command(*peer, AdminCommand::Probe);
         }
-        let (disk_use, impasses) = (lock(&self.disk_use).clone(), lock(&self.impasses).clone());
+        let (disk_use, impasses) = (self.disk_use(), lock(&self.impasses).clone());
         let is_unconfirmed = !self.is_confirmed.load(Ordering::Acquire);
         let cluster = self.cluster();
         NodeStatus {

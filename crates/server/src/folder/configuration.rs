@@ -1,7 +1,7 @@
 //! What a node's folder keeps of the cluster's changes: the last configuration that the node has
 //! adopted, and the folders of roles that have left it.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::path::{Path, PathBuf};
 use std::{fs, io};
 
@@ -9,7 +9,6 @@ use anyhow::Result;
 use bytes::Bytes;
 use meridian_model::cluster::{RoleName, Version};
 use meridian_model::{Cluster, Format, Peer, codec};
-use meridian_steward::DiskUse;
 use meridian_storage::space::{is_full, size_of_folder};
 
 use super::files::write_durably;
@@ -107,12 +106,9 @@ impl NodeFolder {
         self.folders_named_as_roles("").into_iter().map(|(role, _)| role).collect()
     }
 
-    pub(crate) fn disk_use(&self) -> DiskUse {
+    pub(crate) fn folder_sizes(&self) -> BTreeMap<RoleName, u64> {
         let size = |role| (role, size_of_folder(&self.path.join(folder_name(role))));
-        DiskUse {
-            spare_bytes: self.space.status().free_bytes.saturating_sub(2 * self.space.reserve()),
-            folders: self.named_roles().into_iter().map(size).collect(),
-        }
+        self.named_roles().into_iter().map(size).collect()
     }
 
     /// No replica is moved to a node that has another lane's folder. So such a folder was made by a
