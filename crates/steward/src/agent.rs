@@ -14,6 +14,7 @@ use meridian_model::{Cluster, FoldNumber, Instant, LogTime, Peer};
 use meridian_protocol::{AdminCommand, BootId};
 use serde::{Deserialize, Serialize};
 
+use crate::abandoned::WholeArchives;
 use crate::census::Census;
 use crate::confirmation::{Attestation, Confirmation};
 use crate::moves::Situation;
@@ -51,6 +52,15 @@ pub enum NodeMessage {
     Save(Peer, FoldNumber),
     /// Delete this leftover folder, if the configuration is still this one.
     Discard(Version, RoleName),
+    /// From a node that has no room to save this version. From edition 2.
+    AskArchives {
+        version: Version,
+        asked: Instant,
+    },
+    WholeArchives {
+        asked: Instant,
+        shards: Vec<RoleName>,
+    },
 }
 
 impl NodeMessage {
@@ -90,6 +100,7 @@ pub struct Agent {
     impasses: Vec<Impasse>,
     confirmation: Confirmation,
     is_confirmed: bool,
+    whole_archives: WholeArchives,
     last_polled: Instant,
     next_round: Instant,
 }
@@ -110,6 +121,7 @@ impl Agent {
             impasses: Vec::new(),
             confirmation: Confirmation::default(),
             is_confirmed: false,
+            whole_archives: WholeArchives::default(),
             last_polled: now,
             next_round: now,
         }
@@ -166,6 +178,9 @@ impl Agent {
         messages: Vec<(usize, NodeMessage)>,
         effects: &mut Vec<AgentEffect>,
     ) {
+        if now >= self.next_round {
+            self.whole_archives.make_room(now, (self.me, cluster, &own), effects);
+        }
         self.next_round = now.next_beat(QUICK_POLL);
         for (from, message) in messages {
             let message = match message {
@@ -274,7 +289,18 @@ impl Agent {
                 // Before any newer configuration is adopted, which may give the role back.
                 effects.insert(0, AgentEffect::Discard(role));
             }
-            NodeMessage::Report { .. } | NodeMessage::Save(..) | NodeMessage::Discard(..) => {}
+            NodeMessage::AskArchives { version, asked } if version == cluster.version() => {
+                let shards = WholeArchives::of(own);
+                effects.push(AgentEffect::Send(from, NodeMessage::WholeArchives { asked, shards }));
+            }
+            NodeMessage::WholeArchives { asked, shards } if asked <= now => {
+                self.whole_archives.hear(asked, shards);
+            }
+            NodeMessage::Report { .. }
+            | NodeMessage::Save(..)
+            | NodeMessage::Discard(..)
+            | NodeMessage::AskArchives { .. }
+            | NodeMessage::WholeArchives { .. } => {}
         }
     }
 

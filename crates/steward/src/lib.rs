@@ -6,6 +6,7 @@
 //! proposes each move's next stage. A proposal is a compare-and-swap, so two stewards at once are
 //! harmless. [`Placement`] chooses where roles go, for the steward and for the command line alike.
 
+mod abandoned;
 mod agent;
 #[cfg(test)]
 mod agent_tests;

@@ -39,8 +39,8 @@ pub struct RoleReport {
     pub peer: Peer,
     /// See [`Status::is_refilled`].
     pub is_refilled: bool,
-    /// It is a store that has saved something, and whose log has vouched for it. So it is whole but for
-    /// what the log still has, though it may have stopped for want of room, and never count as refilled.
+    /// It is a store that has saved something, and whose log has vouched for it. So the log had all that it
+    /// lacked when it was last opened. One that has stopped for want of room never counts as refilled.
     #[serde(default)]
     pub continues_in_log: bool,
     /// It is a replica that has yet to join its group.

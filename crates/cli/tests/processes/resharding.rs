@@ -1,5 +1,7 @@
 //! The runbook's procedures for changing the counts of shards, and for adding and dropping an index.
 
+#[cfg(target_os = "linux")]
+use meridian_model::StoreKind;
 use rustix::process::Signal;
 use serde_json::{Value, json};
 
@@ -145,26 +147,36 @@ async fn what_cannot_be_built_is_refused_before_anything_changes() {
 #[cfg(target_os = "linux")]
 #[tokio::test]
 async fn a_node_with_no_room_to_save_the_configuration_deletes_abandoned_shards() {
-    abandon_on_a_full_disk(None).await;
+    abandon_on_a_full_disk(StoreKind::Kv, None).await;
 }
 
 #[cfg(target_os = "linux")]
 #[tokio::test]
 async fn a_node_with_no_room_to_save_an_earlier_change_deletes_abandoned_shards() {
-    abandon_on_a_full_disk(Some("retention set 90d")).await;
+    abandon_on_a_full_disk(StoreKind::Kv, Some("retention set 90d")).await;
 }
 
 #[cfg(target_os = "linux")]
-async fn abandon_on_a_full_disk(earlier_change: Option<&str>) {
-    use meridian_model::cluster::{Change, SetPlan};
-    use meridian_model::{Cluster, StoreKind};
+#[tokio::test]
+async fn a_node_with_no_room_deletes_an_abandoned_archive_beside_the_one_that_it_serves() {
+    abandon_on_a_full_disk(StoreKind::Archive, None).await;
+}
 
-    let demo =
-        DemoProcess::under(include_str!("no_room.c"), |root| vec![("FULL", root.join("full"))]);
-    let (kind, stripes) = (StoreKind::Kv, demo.cluster.file().stripes);
+#[cfg(target_os = "linux")]
+async fn abandon_on_a_full_disk(kind: StoreKind, earlier_change: Option<&str>) {
+    use meridian_model::Cluster;
+    use meridian_model::cluster::{Change, SetPlan};
+
+    let node = if kind == StoreKind::Archive { "east-2" } else { "east-1" };
+    let shim = include_str!("no_room.c").replace("east-1", node);
+    let demo = DemoProcess::under(&shim, |root| vec![("FULL", root.join("full"))]);
+    let stripes = demo.cluster.file().stripes;
+    let full = demo.cluster.node_named(node).unwrap();
+    let is_served = |it| demo.cluster.serving(kind).has(it);
+    assert!(kind != StoreKind::Archive || demo.cluster.hosted_by(full).any(is_served));
     // A dead node has copies too, so the build cannot end.
     demo.fault("kill west-3");
-    let hosts = ["east-1", "central-1", "west-3"].map(|it| demo.cluster.node_named(it).unwrap());
+    let hosts = [node, "central-1", "west-3"].map(|it| demo.cluster.node_named(it).unwrap());
     let plan =
         SetPlan { kind, attributes: Default::default(), hosts: vec![hosts.into(); stripes.into()] };
     let build = |now: &Cluster| {
@@ -172,16 +184,16 @@ async fn abandon_on_a_full_disk(earlier_change: Option<&str>) {
     };
     meridian_admin::amend(&demo.cluster, build).await.unwrap();
     let until = async |node: &str, exists: bool| {
-        let shard = demo.path(node).join(format!("kv-{stripes}"));
+        let shard = demo.path(node).join(format!("{kind}-{stripes}"));
         eventually("a shard comes or goes", async || (shard.exists() == exists).then_some(())).await
     };
-    until("east-1", true).await;
+    until(node, true).await;
     until("central-1", true).await;
     let saved = eventually("the other regions have built theirs", async || {
-        let saved = meridian_server::saved_configuration(&demo.path("east-1")).unwrap()?;
+        let saved = meridian_server::saved_configuration(&demo.path(node)).unwrap()?;
         (saved.building(kind)?.passed.len() == 2).then(|| saved.version())
     });
-    let (saved, address) = (saved.await, demo.gateway("east-1").0);
+    let (saved, address) = (saved.await, demo.gateway(node).0);
     std::fs::write(demo.root.path().join("full"), "").unwrap();
     if let Some(change) = earlier_change {
         complete(demo.root.path(), change).await;
@@ -193,10 +205,10 @@ async fn abandon_on_a_full_disk(earlier_change: Option<&str>) {
     }
     complete(demo.root.path(), "reshard --abandon").await;
     until("central-1", false).await;
-    until("east-1", false).await;
+    until(node, false).await;
     std::fs::remove_file(demo.root.path().join("full")).unwrap();
     let has_saved = async || {
-        let saved = meridian_server::saved_configuration(&demo.path("east-1")).unwrap()?;
+        let saved = meridian_server::saved_configuration(&demo.path(node)).unwrap()?;
         saved.building(kind).is_none().then_some(())
     };
     eventually("the node saves once it has room", has_saved).await;
