@@ -151,6 +151,8 @@ class Drill:
         """Every region, and SQL, has exactly the acked writes, and all copies agree."""
         self.site.recover()
         least = restored_through or self.ledger.last_ack()
+        if not restored_through:
+            self.ledger.pass_by(least)
         found = {}
         for region in self.site.status()["regions"]:
             with Client(region["http"], timeout=PATIENCE) as client:
@@ -234,9 +236,10 @@ class Drill:
         shown = self.site.run("retention", "show")
         assert report == shown == {"retention_s": seconds}, f"{report}, but it is {shown}"
         self.has_forgotten = seconds < 86_400
+        self.ledger.pass_by(through := self.ledger.last_ack())
         for region in self.site.status()["regions"] if self.has_forgotten else ():
             with Client(region["http"], timeout=PATIENCE) as client:
-                check = partial(self.ledger.require_history, client, self.ledger.last_ack())
+                check = partial(self.ledger.require_history, client, through)
                 eventually(f"{region['name']} deletes old history", check)
 
     def back_up(self) -> None:
