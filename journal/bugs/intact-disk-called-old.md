@@ -13,7 +13,7 @@ The replica lacked what was written while it was down, and had no leader. [An ea
 It is also excused beside one that is registered and lacks nothing. That goes by the group's state, and not by whichever trouble the neighbour reports first.
 
 ## Test
-[`restoring.rs`](../../crates/cli/tests/processes/restoring.rs): `a_suspended_replica_takes_the_place_only_of_one_that_is_said_to_be_stopped` reads the advice.
+[`restoring.rs`](../../crates/cli/tests/processes/restoring.rs): `a_suspended_replica_takes_the_place_only_of_one_that_is_said_to_be_stopped` reads the advice, beside a paused node and a dead one, and follows it. `vouch` then asks for `--stopped`; with that, the first reproduction passes too.
 
 ## Cost
 None.

@@ -24,6 +24,7 @@ The other flags of `start` can be left in. `--restored` only takes trust away, a
 
 ## Test
 [`restoring.rs`](../../crates/cli/tests/processes/restoring.rs): `no_flag_of_start_vouches_for_a_folder`, which failed first; and `a_word_for_a_moved_region_does_not_hold_for_its_backup`, for the procedure that replaces it.
+A second reader found those less strict than the first reproduction, since they send no second truck. With `vouch` in place of the flag, that reproduction passes on real processes. In CI only the simulator has it, as `a_verdict_survives_while_the_region_that_has_it_is_away`.
 
 ## Cost
 A node whose service file still has the flag does not start until it is taken out. Moving a whole region while another is away takes one command more.

@@ -31,6 +31,8 @@ So a waiver names the group's latest term, and a replica that takes it moves pas
 - [`suspended.rs`](../../crates/replication/tests/replicas/suspended.rs): `a_word_for_their_disks_lets_no_two_commit_without_a_sponsor` and `a_waiver_commits_no_record_that_the_survivors_have_replaced`.
 - [The model](../../crates/replication/tests/model/main.rs): `three_with_a_suspension_that_an_operator_waives`.
 
+The first reproduction needs `vouch` to succeed. Going on after its refusal, it passes: nothing commits. The test on processes checks that too.
+
 ## Cost
 A group that loses a survivor just as its suspended member returns needs `--stopped`, even if the survivor has plainly died. A waiver costs an election.
 The command of 0.2.0 sends no waiver, and nodes of 0.2.0 still waive at any word. So [a mixed region](vouch-fails-in-a-mixed-region.md) needs the new command.

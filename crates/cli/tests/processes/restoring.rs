@@ -196,8 +196,14 @@ async fn a_suspended_replica_takes_the_place_only_of_one_that_is_said_to_be_stop
     eventually("it asks", async || is_refused("vouch east", "--stopped east-1").await).await;
     let wrong = "vouch east --stopped east-1 --stopped east-2";
     eventually("it objects", async || is_refused(wrong, "east-2 is running").await).await;
+    // East-1 would not have it when it thawed, and could then vouch for an old disk.
+    let write =
+        json!({"entity": "crate/1", "set": {"n": 1}, "ack": "regional", "timeout_ms": 3000});
+    assert_ne!(demo.gateway("east-2").call("write", &write).await.0, 200);
 
     demo.fault("kill east-1");
+    eventually("status gives the same advice beside a dead node", advises).await;
+    eventually("it still asks", async || is_refused("vouch east", "--stopped east-1").await).await;
     let has_leaders = async || {
         meridian(demo.root.path(), "vouch east --stopped east-1").output().unwrap();
         let polled = ClusterStatus::take(&demo.cluster).await;
