@@ -21,17 +21,21 @@ Take a mixed backup: writes A, then the lost writes B, then the new branch's wri
 So a check that refused every mixed backup would refuse sound ones that span a restart. Only the cluster's log can tell, and `backup` asks it.
 
 ## Fix
-So a backup that may be mixed is called *unverified* ([`unverified.rs`](../../crates/stores/src/archive/backup/unverified.rs)), and `--check` and `restore` refuse it. That is one whose last run was 0.2.0's, and some shard of which was saved on two timelines.
-A run of this build verifies it if every donor's checksum covers what it had. That is noted in `backup.json`, and 0.2.0 drops the note if it runs again. If the cluster is gone, `restore --vouch` takes the operator's word.
+A backup that shows that it may be mixed is called *unverified* ([`unverified.rs`](../../crates/stores/src/archive/backup/unverified.rs)), and `--check` and `restore` refuse it. Its last run was 0.2.0's, some shard has no checksum, and some shard was saved on two timelines.
+This build notes in `backup.json` that a backup is not such a one, and 0.2.0 drops the note if it runs again. If the cluster is gone, `restore --vouch` takes the operator's word.
 
 | option | why not |
 |---|---|
-| Refuse only if the backup says `is_uncounted`. | One that began before the reshard does not. |
+| Refuse every backup of 0.2.0 that spans timelines, until a cluster's checksums confirm it. | It was built, and taken back. It refused most sound backups, the recorded one too, just when their cluster was gone. A flag that everybody must pass protects nobody. |
 | Allow positions on the first timeline. | An interrupted run may have given only some shards the lost writes. |
 | Let the log's points verify it. | They miss a write that was saved only after a later election, and say nothing of [lost shards](resumed-backup-drops-a-shard.md). |
 
 ## Test
-`a_check_finds_that_a_shard_with_no_checksum_was_extended_from_another_branch`, in `crates/stores/src/archive/backup/tests.rs`, joins two branches as 0.2.0 did. `testing/interop/test_old_backups.py` has the commands.
+`a_check_finds_that_a_shard_with_no_checksum_was_extended_from_another_branch`, in `crates/stores/src/archive/backup/tests.rs`, joins two branches as 0.2.0 did. `testing/interop/test_old_backups.py` has the commands, and a sound backup that needs no word.
 
 ## Cost
-Most sound backups of 0.2.0 span an election, and so need one more run, or `--vouch`. If the archive has no checksum, the folder is never verified, and a new one is needed.
+A sound backup that 0.2.0 began after a trim and a reshard mostly needs a new folder, or `--vouch`.
+
+## What is left
+A backup that began before the reshard keeps its own checksum, since a donor sends its lack of one only with a base. That takes a reshard back to the same count. By [the argument above](#why-the-backup-alone-cannot-show-it), it has the bytes of a sound backup that spans a restart.
+`so_it_does_if_the_backup_began_before_the_reshard` is expected to fail.

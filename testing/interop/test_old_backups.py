@@ -27,20 +27,18 @@ def finish_as_the_last_release(backup: Path) -> None:
     (backup / "backup.json").write_text(json.dumps(file))
 
 
-def test_an_old_backup_that_spans_a_restart_needs_a_checksum_or_a_word(tmp_path: Path) -> None:
+def test_an_old_backup_with_checksums_needs_no_word(tmp_path: Path) -> None:
     backup = tmp_path / "backup"
-    restore = "restore", "--from", backup, "--dir", tmp_path / "new"
     with Cluster.alone(tmp_path / "old") as old:
-        write(old, 1)
+        old.run("reshard", "--archive", "3")
+        fill(old)
         old.run("backup", "--to", backup)
-        last = write(old.restart(), 2)
+        last = fill(old.restart())
         old.run("backup", "--to", backup)
-        finish_as_the_last_release(backup)
-        assert "unverified" in refusal("backup", "--check", backup)
-        assert "unverified" in refusal(*restore)
-        assert meridian(*restore, "--vouch")["restored_through"] == last
-        old.run("backup", "--to", backup)
+    finish_as_the_last_release(backup)
     assert meridian("backup", "--check", backup)["position"] == last
+    restored = meridian("restore", "--from", backup, "--dir", tmp_path / "new")
+    assert restored["restored_through"] == last
 
 
 def test_an_archive_with_no_checksum_verifies_no_old_backup(tmp_path: Path) -> None:
@@ -61,6 +59,7 @@ def test_an_archive_with_no_checksum_verifies_no_old_backup(tmp_path: Path) -> N
         last = write(old, 1)
         assert "stays unverified" in refusal(*words)
     restore = "restore", "--from", tmp_path / "backup", "--dir", tmp_path / "new"
+    assert "unverified" in refusal("backup", "--check", tmp_path / "backup")
     assert "unverified" in refusal(*restore)
     assert meridian(*restore, "--vouch")["restored_through"] == last
 

@@ -55,10 +55,9 @@ def test_a_backup_restores_with_its_histories(folder: Path) -> None:
     with Site(BINARY, folder) as site:
         site.start("--indexed=status,destination,weight,sealed", "--text=description")
         site.until_healthy()
-        # A check says this only once it has found every file intact.
-        assert "unverified" in site.run("backup", "--check", str(folder / "backup")).stderr
-        done = site.run("restore", "--vouch", "--from", str(folder / "backup"))
-        assert done.returncode == 0, done.stderr
+        for words in ["backup", "--check"], ["restore", "--from"]:
+            done = site.run(*words, str(folder / "backup"))
+            assert done.returncode == 0, done.stderr
         bookmark = site.ask("read", entities=["-"], latest=True)["bookmark"]
         assert_covers({"entities": site.state(0, bookmark)[1]}, {"entities": old["state"]}, "it")
         for asked in old["asked"]:

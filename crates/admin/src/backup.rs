@@ -61,8 +61,6 @@ struct BackupRun<'a> {
     /// The position that every shard must reach.
     target: Position,
     preferred: Option<Region>,
-    /// Set once a shard has gone on from writes that no checksum could be compared for.
-    is_unchecked: &'a Cell<bool>,
     progress: &'a dyn Fn(usize),
 }
 
@@ -102,11 +100,9 @@ pub async fn back_up(
     }
     let finished = last.as_ref().map_or(Position::ZERO, |last| last.position);
     let was_empty = last.is_some() && finished == Position::ZERO;
-    let was_verified =
+    let is_verified =
         last.is_none() || Backup::open(location).is_ok_and(|it| it.summary.is_verified);
-    let is_unchecked = &Cell::new(false);
-    let run =
-        BackupRun { cluster, location, log, finished, target, preferred, is_unchecked, progress };
+    let run = BackupRun { cluster, location, log, finished, target, preferred, progress };
     let held = run.extend_all().await;
     if let (Err(error), Some(last)) = (&held, &last)
         && let Some(&MixedAfter(position)) = error.downcast_ref()
@@ -129,7 +125,7 @@ pub async fn back_up(
         shards,
         attributes: cluster.attributes().clone(),
         mixed_after: None,
-        is_verified: was_verified || !is_unchecked.get(),
+        is_verified,
         caveats: caveats.unwrap_or_default().union(earlier.unwrap_or_default()),
     };
     let summary = Backup::finish(location, summary)?;
@@ -334,10 +330,7 @@ impl BackupRun<'_> {
             if chunk.number == 0 {
                 match backup.continuation(&chunk)? {
                     Continuation::Checked | Continuation::OtherBase => {}
-                    Continuation::Unchecked => {
-                        self.is_unchecked.set(true);
-                        self.require_in_log(backup).await?;
-                    }
+                    Continuation::Unchecked => self.require_in_log(backup).await?,
                     Continuation::Broken => bail!(ForgottenByDonor),
                 }
             }

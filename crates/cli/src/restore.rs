@@ -34,8 +34,8 @@ pub(crate) struct RestoreArgs {
     /// [default: fill the empty cluster of --cluster]
     #[arg(long)]
     dir: Option<PathBuf>,
-    /// Restore an unverified backup of release 0.2.0. Give it only if that cluster never ran
-    /// `reshard --archive` after a retention had deleted history
+    /// Restore an unverified backup of release 0.2.0. Give it only if that cluster was never put back
+    /// to older disks, and was not resharded before the backup's first run had finished
     #[arg(long)]
     vouch: bool,
     #[command(flatten)]

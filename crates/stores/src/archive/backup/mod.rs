@@ -125,9 +125,10 @@ impl Backup {
         }
         ensure!(
             self.summary.is_verified || through == Position::ZERO,
-            "the backup is unverified: release 0.2.0 wrote it, and may have spoiled it. Run this \
-             build's `backup` into it once. If its cluster is gone, and never ran `reshard --archive` \
-             after a retention had deleted history, restore it with --vouch"
+            "the backup is unverified: release 0.2.0 copied it from an archive that had no checksum, \
+             and may have spoiled it. Back up again, to a new folder. If the cluster is gone, was never \
+             put back to older disks, and was not resharded before a first run into this folder had \
+             finished, restore it with --vouch"
         );
         let gaps = self.gaps(through.max(Position(1)))?;
         let lead = gaps.first().filter(|gap| gap.start == Position(1));

@@ -28,6 +28,8 @@ pub(super) struct SavedShard {
     pub(super) end: Position,
     /// That of `end`.
     pub(super) timeline: Timeline,
+    /// Of its whole history. A shard that a reshard built from trimmed ones has none.
+    pub(super) has_checksum: bool,
     pub(super) objects: Vec<Arc<ObjectMeta>>,
     /// That of the last manifest that was read. Any has all the marks through `end`.
     pub(super) dates: Mutex<DateIndex>,
@@ -74,6 +76,7 @@ impl SavedShard {
             start: forgotten.through,
             end,
             timeline: mark.hash.timeline,
+            has_checksum: !forgotten.is_uncounted,
             objects,
             dates: dates.into(),
             is_readable_in_place: true,

@@ -73,7 +73,7 @@ pub struct BackupSummary {
     /// The cluster lost the write at this position, and release 0.2.0 went on adding to the backup.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub mixed_after: Option<Position>,
-    /// It is known to have all of one history. Release 0.2.0 drops this when it extends a backup.
+    /// Nothing shows that release 0.2.0 can have spoiled it. That release drops this as it runs.
     #[serde(default)]
     pub is_verified: bool,
     /// As of the last run. Release 0.2.0 kept none.

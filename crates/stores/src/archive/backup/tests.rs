@@ -422,13 +422,17 @@ fn a_backup_whose_keys_were_picked_for_their_buckets_is_sound() {
 
 /// Three trimmed shards, the first of which began as one of four. No fourth is left over.
 fn merged_backup(folder: &Path, entities: u64) -> Result<Backup> {
+    merged_backup_from(Position(1), folder, entities)
+}
+
+fn merged_backup_from(floor: Position, folder: &Path, entities: u64) -> Result<Backup> {
     write_backup(folder, 3, 0);
     let spec = common::spec(StoreKind::Archive, Tuning::default());
     for (nth, of) in [(0, 4), (1, 3), (2, 3)] {
         let writes = (0..entities).map(|it| common::set(&key(it), "a", ValueRef::Boolean(true)));
         let writes = writes.filter(|it| Buckets::part(nth, of).holds(&it.entity));
         let store = Location::Folder(folder.into()).shard(nth).open_archive(&spec)?;
-        let trimmed = FeedBatch { floor: Position(1), ..FeedBatch::default() };
+        let trimmed = FeedBatch { floor, ..FeedBatch::default() };
         store.inherit(&trimmed, &Default::default());
         let entries = vec![common::entry(Position(1), writes.collect())];
         store.apply(
@@ -464,6 +468,15 @@ fn so_is_one_of_a_few_entities() {
     assert!(refusal.to_string().contains("unverified"), "{refusal}");
 }
 
+// Known issue: resumed-backup-drops-a-shard.
+#[test]
+#[should_panic(expected = "it lacks entities")]
+fn and_one_whose_shards_were_all_begun_before_the_reshard() {
+    let folder = tempfile::tempdir().unwrap();
+    merged_backup_from(Position::ZERO, folder.path(), 60).unwrap();
+    assert!(check_unverified(folder.path()).is_err(), "it lacks entities");
+}
+
 /// Saves one more fold, of the timeline with this number.
 fn extend_on(timeline: u64, store: &dyn Store, number: u64) {
     let mut batch = fold(number, store.applied().position, Buckets::ALL);
@@ -472,23 +485,42 @@ fn extend_on(timeline: u64, store: &dyn Store, number: u64) {
     store.save().unwrap();
 }
 
-#[test]
-fn a_check_finds_that_a_shard_with_no_checksum_was_extended_from_another_branch() {
+/// Checks a backup that release 0.2.0 extended after its cluster had been put back.
+fn check_mixed(has_checksum: bool) -> Result<()> {
     let [backup, cluster] = [(); 2].map(|()| tempfile::tempdir().unwrap());
-    extend_on(1, &*write_backup(backup.path(), 1, 2)[0], 3);
+    let [to, from] = [&backup, &cluster].map(|it| {
+        write_backup(it.path(), 1, 2);
+        Location::Folder(it.path().into()).shard(0)
+    });
+    let shard = to.open_archive(&spec(0, 1)).unwrap();
+    let floor = Position((!has_checksum).into());
+    let (after, through) = (shard.applied().position, shard.applied().position);
+    let span = FeedBatch { after, through, floor, ..FeedBatch::default() };
+    shard.inherit(&span, &Default::default());
+    extend_on(1, &shard, 3);
     let (log, position) = (Some(LogId(1)), Position(3_040));
     rewrite_summary(backup.path(), |it| BackupSummary { log, position, ..it });
     check_unverified(backup.path()).expect("one timeline is one branch");
 
-    write_backup(cluster.path(), 1, 2);
-    let [to, from] = [&backup, &cluster].map(|it| Location::Folder(it.path().into()).shard(0));
     let donor = from.open_archive(&spec(0, 1)).unwrap();
     extend_on(2, &donor, 4);
     Arc::make_mut(&mut crate::lock(&donor.live).saved).forgotten.is_uncounted = true;
     pull(&donor, &to).unwrap();
     rewrite_summary(backup.path(), |it| BackupSummary { position: Position(4_040), ..it });
-    let refusal = check_unverified(backup.path()).expect_err("it mixes two branches");
+    check_unverified(backup.path())
+}
+
+#[test]
+fn a_check_finds_that_a_shard_with_no_checksum_was_extended_from_another_branch() {
+    let refusal = check_mixed(false).expect_err("it mixes two branches");
     assert!(refusal.to_string().contains("unverified"), "{refusal}");
+}
+
+// Known issue: old-mixed-backup-passes-check.
+#[test]
+#[should_panic(expected = "it mixes two branches")]
+fn so_it_does_if_the_backup_began_before_the_reshard() {
+    assert!(check_mixed(true).is_err(), "it mixes two branches");
 }
 
 #[test]

@@ -131,6 +131,7 @@ fn open_shard(location: &Location, buckets: Buckets) -> Result<SavedShard> {
         start: Position::ZERO,
         end: manifest.saved.position,
         timeline: Default::default(),
+        has_checksum: true,
         objects: objects.into_iter().chain(manifest.objects).map(convert).collect(),
         dates: Default::default(),
         is_readable_in_place: false,
