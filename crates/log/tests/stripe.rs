@@ -2,7 +2,9 @@
 
 mod support;
 
+use std::mem;
 use std::num::NonZeroU32;
+use std::ops::RangeInclusive;
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -14,7 +16,9 @@ use meridian_model::{
 };
 use meridian_protocol::disk::TapeId;
 use meridian_protocol::records::{BatchRun, BatchedWrite, StripeGrowth, StripeLength};
-use meridian_protocol::{CorrelationId, DenialReason, Effect, Message, Seal, WriteAck};
+use meridian_protocol::{
+    AdminCommand, CorrelationId, DenialReason, Effect, Message, Seal, WriteAck,
+};
 use meridian_replication::DiskQueue;
 
 /// The leader of a group of one, which commits a write when its disk syncs.
@@ -51,11 +55,25 @@ impl StripeHarness {
         let group = support::group_of_one(TapeId::Batches(Origin::default()), me, &mut disk);
         let log = StripeLog::new(group, &support::cluster(stripes));
         let mut leader = Self { log, disk, now: Instant::ZERO, next: NextWrite::default() };
-        while leader.log.group.leading().is_none() {
-            leader.commit();
-        }
-        leader.next.term = leader.log.group.leading().unwrap();
+        leader.elect();
         leader
+    }
+
+    fn elect(&mut self) {
+        while self.log.group.leading().is_none() {
+            self.commit();
+        }
+        self.next.term = self.log.group.leading().unwrap();
+    }
+
+    /// Starts the next epoch from what another region has kept.
+    fn rebuild(&mut self, end: StripeLength, snapshot: &[u8]) {
+        self.log.enter_next_epoch(Epoch(1), self.now, &mut self.disk);
+        self.log.install_initial_checkpoint(end, snapshot, self.now, &mut self.disk);
+        assert_eq!(self.log.length(), end);
+        let bootstrap = AdminCommand::Rebootstrap(self.log.group.boot(), Epoch(1));
+        self.log.group.on_admin(bootstrap, &mut self.disk);
+        self.elect();
     }
 
     fn write(&mut self, ack: Ack, bytes: usize) {
@@ -409,11 +427,6 @@ fn a_stale_stamp_waits_only_for_the_batch_that_forgot_a_name() {
 /// Its stamp is newer than any that its name has run with, so no horizon would cover it.
 #[test]
 fn a_write_that_was_turned_away_for_its_id_does_not_run_once_its_name_is_forgotten() {
-    let stamp_at = |position| {
-        let mut stamp = Stamp::default();
-        stamp.extent.position = Position(position);
-        Some(stamp)
-    };
     for (settled_below, denial) in [(2, DenialReason::TooOld), (0, DenialReason::IdReused)] {
         let mut leader = StripeHarness::elected();
         let send = |leader: &mut StripeHarness, id: (u32, u64, u64), stamp, bytes| {
@@ -466,6 +479,106 @@ fn a_dedup_snapshot_is_brought_up_to_date_a_little_at_a_time() {
     assert_eq!(steps, Some(10));
     let at_once = dedup_snapshot::extend(Bytes::new(), through, batches, [].iter());
     assert_eq!(builder.finish([].iter(), usize::MAX), at_once);
+}
+
+fn stamp_at(position: u64) -> Option<Stamp> {
+    let mut stamp = Stamp::default();
+    stamp.extent.position = Position(position);
+    Some(stamp)
+}
+
+impl StripeHarness {
+    /// Each of these clients writes once, with its number for a stamp. Their quota holds about 80.
+    fn crowd(&mut self, clients: RangeInclusive<u32>) -> Vec<BatchRun> {
+        self.next.scope = format!("depot{}", RequestId::SCOPE);
+        self.next.quota_kib = NonZeroU32::new(32);
+        let mut from = self.log.length();
+        from = if from.writes == StripeOffset(0) { StripeLength::default() } else { from };
+        Vec::from_iter(clients.map(|client| {
+            (self.next.client, self.next.stamp) = (client, stamp_at(client.into()));
+            self.write(Ack::Global, 8);
+            self.commit();
+            let to = self.log.length();
+            let growth = StripeGrowth { stripe: Stripe(0), from: mem::replace(&mut from, to), to };
+            BatchRun { origin: Origin::default(), growth, first: Position(client.into()) }
+        }))
+    }
+
+    fn checkpoint_after(&mut self, runs: &[BatchRun]) -> Bytes {
+        runs.iter().for_each(|run| self.log.on_placed(run));
+        self.answers();
+        self.log.checkpoint(&mut self.disk)
+    }
+
+    /// Whether a new client's write with this stamp runs.
+    fn runs_with_stamp(&mut self, stamp: u64) -> bool {
+        let before = self.log.length().writes;
+        (self.next.client, self.next.stamp) = (0, stamp_at(stamp));
+        self.send_first(Ack::Global, 8);
+        self.commit();
+        self.log.length().writes > before
+    }
+}
+
+/// Its caller was told `too_old`, and has found in the stream that it never ran. The last snapshot was
+/// taken while some writes had yet to be folded, and a mirror may have extended it before it had those.
+#[test]
+fn a_write_that_was_too_old_does_not_run_in_a_rebuilt_region() {
+    for (folded, has_two_steps) in (90..110).flat_map(|it| [(it, false), (it, true)]) {
+        let [mut leader, mut mirror] = [(); 2].map(|()| StripeHarness::elected());
+        let mut runs = leader.crowd(1..=200);
+        let mut snapshot = leader.checkpoint_after(&runs[..folded as usize]);
+        runs.extend(leader.crowd(201..=300));
+        mirror.crowd(1..=folded + 1);
+        for holder in has_two_steps.then_some(&mirror).into_iter().chain([&leader]) {
+            let (batches, through) = (holder.log.group.committed(), holder.log.length().batches);
+            snapshot = dedup_snapshot::extend(snapshot, through, batches, runs.iter()).unwrap();
+            assert_eq!(dedup_snapshot::reach(&snapshot), Some(through));
+        }
+        let horizon = 300 - leader.log.ids().clients;
+        assert!(!leader.runs_with_stamp(horizon));
+        leader.rebuild(leader.log.length(), &snapshot);
+        assert!(!leader.runs_with_stamp(horizon), "it ran, with {folded} folded");
+        assert!(leader.runs_with_stamp(horizon + 1));
+    }
+}
+
+/// One of them has the region's last snapshot, whose lost writes had crowded more names out.
+// Known issue: rebuilt-region-runs-a-too-old-write.
+#[test]
+#[should_panic(expected = "it ran under the next leader")]
+fn a_rebuilt_regions_replicas_agree_on_what_is_too_old() {
+    let [mut first, mut second] = [(); 2].map(|()| StripeHarness::elected());
+    let (runs, _) = (first.crowd(1..=100), second.crowd(1..=100));
+    let (end, earlier) = (first.log.length(), first.checkpoint_after(&runs));
+    first.crowd(101..=120);
+    let later = first.checkpoint_after(&[]);
+    let horizon = 120 - first.log.ids().clients;
+    first.rebuild(end, &later);
+    second.rebuild(end, &earlier);
+    let (was_refused, ran) = (!first.runs_with_stamp(horizon), second.runs_with_stamp(horizon));
+    assert!(!(was_refused && ran), "it ran under the next leader");
+}
+
+/// The region was put back after its snapshot, and gave the same numbers to other batches.
+#[test]
+fn a_dedup_snapshot_keeps_no_id_of_a_batch_that_was_replaced() {
+    let [mut lost, mut kept] = [(); 2].map(|()| StripeHarness::elected());
+    lost.send_first(Ack::Global, 8);
+    lost.commit();
+    let snapshot = lost.log.checkpoint(&mut lost.disk);
+    kept.next.client = 1;
+    kept.send_first(Ack::Global, 8);
+    kept.commit();
+    let (batches, end) = (kept.log.group.committed(), kept.log.length());
+    let snapshot = dedup_snapshot::extend(snapshot, end.batches, batches, [].iter()).unwrap();
+    kept.rebuild(end, &snapshot);
+    for (client, writes) in [(1, 1), (0, 2)] {
+        kept.next.client = client;
+        kept.send_first(Ack::Global, 8);
+        kept.commit();
+        assert_eq!(kept.log.length().writes, StripeOffset(writes));
+    }
 }
 
 /// Each of so many clients writes once. Returns the run that gives those writes positions.

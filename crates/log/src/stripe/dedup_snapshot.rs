@@ -4,6 +4,12 @@
 //! A snapshot covers only the part of the log that was folded when it was made. Every later epoch
 //! includes that part, so a snapshot is never rolled back. Any replica that holds the later batches
 //! and their positions can bring it up to date.
+//!
+//! Its table also has the writes that were not yet folded. While those are the holder's too, **it goes on
+//! from that very table,** and so forgets the names that the region did. Undoing and replaying them would
+//! forget others, and a write that was told `too_old` could run.
+
+use std::cmp::min_by_key;
 
 use bytes::{Buf, Bytes};
 use meridian_model::{BatchNumber, codec};
@@ -40,6 +46,11 @@ pub fn extend<'a>(
 /// one tick.
 pub struct DedupSnapshotBuilder {
     state: StripeState,
+    /// The holder's batches after the old snapshot's reach, until they have been compared with its own.
+    /// It has no ids.
+    compared: Option<StripeState>,
+    /// The log's length at `through`, if the old snapshot's table goes further.
+    end: Option<StripeLength>,
     /// Until the old snapshot has been read: its table, and the bytes that are left.
     unread: Option<(TableDecoder<WriteLocation>, Bytes)>,
     /// Once all the batches have been applied.
@@ -53,19 +64,47 @@ impl DedupSnapshotBuilder {
         if !snapshot.is_empty() {
             let rest = &mut &snapshot[..];
             (state.folded, state.length, state.time, state.measured) = codec::take(rest).ok()?;
-            state.length = state.folded;
             let table = TableDecoder::new(rest).ok()?;
             unread = Some((table, snapshot.slice_ref(rest)));
         }
-        Some(Self { state, unread, locator: None, through })
+        let compared = Some(StripeState { length: state.folded, ..StripeState::default() });
+        let end = (through <= state.folded.batches).then_some(state.folded);
+        Some(Self { state, compared, end, unread, locator: None, through })
+    }
+
+    /// Reads about `bytes` of batches, and returns whether it now knows where the replay begins.
+    fn compare(&mut self, batches: CommittedTape<'_>, bytes: u64) -> bool {
+        let Some(own) = &mut self.compared else { return true };
+        let (theirs, enough) = (self.state.length, own.length.bytes.saturating_add(bytes));
+        while own.length.batches < theirs.batches
+            && let Some(batch) = batches.get(own.length.batches.next())
+        {
+            if own.length.bytes >= enough {
+                return false;
+            }
+            own.apply((&batch, &UnpackedBatch::of(&batch)), IDS_KEPT_FOR, |_, _, _, _| ());
+            self.end = self.end.or((own.length.batches == self.through).then_some(own.length));
+        }
+        // One leader proposes only one sequence of batches.
+        let is_prefix = own.length.batches < theirs.batches
+            && own.length.last_proposed.leader == theirs.last_proposed.leader
+            && self.end.is_some();
+        if own.length != theirs && !is_prefix {
+            self.state.length = self.state.folded;
+        }
+        self.compared = None;
+        true
     }
 
     /// Reads about `bytes` of the old snapshot and of batches, and returns whether that was the last.
     /// `None` if a batch is missing or the snapshot is malformed.
     pub fn advance(&mut self, batches: CommittedTape<'_>, bytes: u64) -> Option<bool> {
+        if !self.compare(batches, bytes) {
+            return Some(false);
+        }
         if let Some((decoder, unread)) = &mut self.unread {
             let (rest, bytes) = (&mut &unread[..], bytes.try_into().unwrap_or(usize::MAX));
-            let table = decoder.advance(rest, bytes, is_after(self.state.folded)).ok()?;
+            let table = decoder.advance(rest, bytes, is_after(self.state.length)).ok()?;
             let read = unread.len() - rest.len();
             unread.advance(read);
             let Some(table) = table else { return Some(false) };
@@ -95,12 +134,13 @@ impl DedupSnapshotBuilder {
         runs: impl Iterator<Item = &'a BatchRun>,
         bytes: usize,
     ) -> Option<Bytes> {
+        self.state.folded = self.end.unwrap_or(self.state.length);
         let locator = self.locator.get_or_insert_with(|| {
             let mut locator = WriteLocator::default();
             runs.for_each(|run| locator.learn(run));
+            locator.placed = min_by_key(locator.placed, self.state.folded, |it| it.batches);
             locator
         });
-        self.state.folded = self.state.length;
         Some(self.state.save(locator, bytes)?.encoded)
     }
 }
