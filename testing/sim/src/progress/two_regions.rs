@@ -4,6 +4,8 @@ use std::time::Duration;
 
 use meridian_model::api::{Ack, IdempotencyKey};
 use meridian_model::{Peer, Region, RequestId};
+use meridian_protocol::RegionHealth;
+use meridian_protocol::status::Status;
 
 use super::*;
 use crate::clients::transact;
@@ -327,15 +329,85 @@ fn a_hub_restarts_beside_a_dead_one() {
     });
 }
 
-#[test]
-#[should_panic(expected = "r2/gateway.0 stalled past")]
-fn a_region_of_five_reaches_only_one_other() {
-    tell(1, SimPlan::five_regions(), async |sim| {
-        let unreached = nodes(sim, |it| ![WEST, CENTRAL].contains(&it.region()));
-        let links = both_ways(&nodes(sim, |it| it.region() == WEST), &unreached);
+/// Every link of `region` to any other than its `neighbour`.
+fn links_but_to(sim: &Sim, region: Region, neighbour: Region) -> Vec<Link> {
+    let unreached = nodes(sim, |it| ![region, neighbour].contains(&it.region()));
+    both_ways(&nodes(sim, |it| it.region() == region), &unreached)
+}
+
+fn is_cut_off(sim: &Sim, region: Region) -> bool {
+    let world = sim.world();
+    let health = |lane| match world.status(hub(region, lane)) {
+        Some(Status::Hub(it)) => Some(it.health),
+        _ => None,
+    };
+    (0..3).all(|lane| health(lane) == Some(RegionHealth::CutOff))
+}
+
+fn go_on_with_one_neighbour(seed: u64, [region, neighbour]: [Region; 2], restarts: bool) {
+    tell(seed, SimPlan::five_regions(), async move |sim| {
+        let links = links_but_to(sim, region, neighbour);
         sim.world().network.cut(&links);
-        sim.sleep(bound(sim)).await;
-        opens(sim, WEST).await;
+        if restarts {
+            sim.sleep(bound(sim)).await;
+            restart(sim, &crash(sim, |it| it == hub(region, 0)));
+        }
+        go_on(sim, &Vec::from_iter(sim.plan.cluster.regions())).await;
+
+        // The two are now a minority, and must know that promptly.
+        let more = links_but_to(sim, neighbour, region);
+        sim.world().network.cut(&more);
+        sim.sleep(Duration::from_millis(2_500)).await;
+        assert!(is_cut_off(sim, region) && is_cut_off(sim, neighbour));
+        sim.world().network.heal(&[links, more].concat());
+    });
+}
+
+#[test]
+fn a_region_of_five_reaches_only_one_other() {
+    go_on_with_one_neighbour(1, [WEST, CENTRAL], false);
+    go_on_with_one_neighbour(1, [CENTRAL, Region(4)], true);
+}
+
+// Known issue: region-with-one-neighbour-is-cut-off.
+#[test]
+#[should_panic(expected = "stalled past")]
+fn two_regions_of_five_each_reach_only_another_one() {
+    tell(1, SimPlan::five_regions(), async |sim| {
+        let links = [links_but_to(sim, WEST, CENTRAL), links_but_to(sim, Region(3), EAST)].concat();
+        sim.world().network.cut(&links);
+        sim.sleep(2 * bound(sim)).await;
+        go_on(sim, &[WEST, Region(3)]).await;
         sim.world().network.heal(&links);
+    });
+}
+
+/// Their nodes start in any order, and any node may stand still meanwhile, as on a crowded machine.
+#[test]
+fn two_regions_of_five_restart() {
+    tell(1, SimPlan::five_regions(), async |sim| {
+        let (mut rng, load) = (sim.rng(), SteadyLoad::new(sim));
+        let (nemesis, regions) = (Nemesis::new(sim), Vec::from_iter(sim.plan.cluster.regions()));
+        let first = rng.below(5);
+        let lost = [first, first + 1 + rng.below(4)].map(|at| regions[at % 5]);
+        for region in &regions {
+            sim.spawn(load.clone().write(*region, 2, rng.pick(&[Ack::Regional, Ack::Global])));
+        }
+        sim.sleep(rng.millis(100..=500)).await;
+        let mut down = crash(sim, |it| lost.contains(&it.region()));
+        sim.sleep(rng.millis(0..=3_000)).await;
+        let mut pauses = Vec::new();
+        while !down.is_empty() {
+            let node = sim.plan.cluster.host(rng.pick(&down));
+            let is_there = |it: &mut Peer| sim.plan.cluster.host(*it) == node;
+            restart(sim, &Vec::from_iter(down.extract_if(.., is_there)));
+            let (victim, length) = (nemesis.choose_victim(), rng.millis(100..=2_000));
+            pauses.push(nemesis.inject(Fault::Pause(Scope::Node), victim, length));
+            sim.sleep(rng.millis(0..=300)).await;
+        }
+        sim.join(&pauses).await;
+        sim.sleep(bound(sim)).await;
+        load.stop();
+        go_on(sim, &regions).await;
     });
 }
