@@ -86,7 +86,7 @@ Only those that could lose data or give a wrong answer. "By reading" means that 
 
 | lead | verdict | evidence |
 |---|---|---|
-| `start --join` with a damaged `configuration` may stay on an old one. | Ruled out. | The hubs' nodes dial it, and [hand over theirs](../crates/server/src/transport/introduction.rs). On real processes, with every node that it had known replaced, it had the latest after 11 s. It may [wait for `node remove`](bugs/later-configuration-spreads.md#two-such-hubs), as any stale node does. |
+| `start --join` with a damaged `configuration` may stay on an old one. | It does only while it waits for an operator, as any stale node may. | The hubs' nodes dial it, and [hand over theirs](../crates/server/src/transport/introduction.rs). On real processes, with every node that it had known replaced, it had the latest after 11 s. It [waits](bugs/later-configuration-spreads.md#two-such-hubs) while one of those is dead and not removed, or runs with an old disk; `status` says which. |
 | A backup whose last run fell while the date was ahead records no doubt. | Reproduced and fixed. | [backup-believes-a-fast-date](bugs/backup-believes-a-fast-date.md) |
 | A run that is killed inside a trimmed base spoils an empty backup. | Reproduced and fixed. | [killed-run-spoils-an-empty-backup](bugs/killed-run-spoils-an-empty-backup.md) |
 | A damaged stream's old folder is released after a replay, though it may hold older events | Ruled out | A folder that is set aside is never served again, and the archive has every change that it held, but for what a retention has deleted from both (`crates/stores/src/archive/replay.rs`). |
@@ -106,3 +106,5 @@ Only those that could lose data or give a wrong answer. "By reading" means that 
 | A removed PostgreSQL node takes its heir's row. | Reproduced, and fixed. | [removed-node-takes-its-heirs-row](bugs/removed-node-takes-its-heirs-row.md) |
 | `node add --postgres` takes another spelling of a URL in use. | Reproduced, and fixed. | [other-spelling-stops-sql](bugs/other-spelling-stops-sql.md) |
 | A wrong `in_every_send` is a false "no effect". | Reproduced, and fixed. | [renewed-token-calls-a-commit-invalid](bugs/renewed-token-calls-a-commit-invalid.md) |
+| A rebuilt region may forget other names than the original did. | Reproduced, and fixed in part. | [rebuilt-region-runs-a-too-old-write](bugs/rebuilt-region-runs-a-too-old-write.md) |
+| A stall of 36 s after two regions of five restarted. | Not reproduced. | In 40 such restarts of real processes, on a crowded machine, no region went over 1.4 s without a `global` ack. 60 seeds of `two_regions_of_five_restart`, in [`two_regions.rs`](../testing/sim/src/progress/two_regions.rs), also pause nodes; one runs in CI. |

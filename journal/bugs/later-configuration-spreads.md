@@ -36,11 +36,14 @@ On real processes, after two of three machines had been removed, all three that 
 A node that hears only new hubs asks every hub's node that it knows of. It believes most of a region's new hubs once:
 
 - a node that it knows as a hub's has sent the same version; or
-- that version has *removed* all the others that it knows as hubs of that region, and each has left its question unanswered for 10 s.
+- that version has *removed*, or never had, all the others that it knows as hubs of that region, and each has left its question unanswered for 10 s.
 
 Tests: `two_new_hubs_are_not_believed_against_all_those_that_were_put_back`, and the two after it.
 
 It costs only a node that finds the later configuration on no hub's node that it knows, in any region. That waits 10 s. If one of those is dead and has not been removed, it waits for `node remove`.
+If one runs with an old disk too, it waits until that is stopped: two such nodes are just what a cluster that is being put back looks like. `status` names the node in both cases, and says what to do.
+
+A second reader found that the first version said nothing in the second case, and waited for ever for hubs that only a lost change had added. Test: `a_node_does_not_wait_for_hubs_that_only_lost_changes_added`.
 
 ## What is left
 

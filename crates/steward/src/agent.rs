@@ -95,8 +95,8 @@ pub struct Agent {
     /// At the last step.
     version: Version,
     witnesses: Witnesses,
-    /// The nodes that the last [doubtful](News::Doubtful) configuration waited for, and when it came.
-    awaited: (Instant, Vec<usize>),
+    /// When the last [doubtful](News::Doubtful) configuration came, and why that waited.
+    awaited: (Instant, Vec<String>),
     impasses: Vec<Impasse>,
     confirmation: Confirmation,
     is_confirmed: bool,
@@ -144,6 +144,7 @@ impl Agent {
     ) {
         // The last polls may have been of the version that it has adopted since.
         if std::mem::replace(&mut self.version, cluster.version()) != cluster.version() {
+            self.awaited.1.clear();
             self.confirm(cluster, effects);
         }
         let own = NodeReport {
@@ -165,7 +166,7 @@ impl Agent {
             self.prompt_roles(cluster, effects);
             self.look_for_news(now, cluster, &own, effects);
             self.supervise(now, (cluster, &own), effects);
-            self.list_impasses(now, cluster);
+            self.list_impasses(now);
         }
     }
 
@@ -205,17 +206,11 @@ impl Agent {
         &self.impasses
     }
 
-    fn list_impasses(&mut self, now: Instant, cluster: &Cluster) {
-        self.impasses.clone_from(&self.steward.impasses);
-        let ((heard, awaited), name) = (&self.awaited, |it: usize| &cluster.nodes()[it].name);
-        for node in awaited.iter().filter(|_| now - *heard < NEGLECT) {
-            // Release 0.2.0 decodes no other kind that has a reason of its own.
-            self.impasses.push(Impasse::NoRoom(format!(
-                "{} believes no new hub until {} has answered or been removed",
-                name(self.me),
-                name(*node)
-            )));
-        }
+    fn list_impasses(&mut self, now: Instant) {
+        let (heard, reasons) = &self.awaited;
+        // Release 0.2.0 decodes no other kind that has a reason of its own.
+        let own = reasons.iter().filter(|_| now - *heard < NEGLECT).cloned().map(Impasse::NoRoom);
+        self.impasses = self.steward.impasses.iter().cloned().chain(own).collect();
     }
 
     /// The nodes to send an amendment to. One of them has the merger's leader.

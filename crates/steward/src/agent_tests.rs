@@ -202,10 +202,34 @@ fn new_hubs_are_believed_alone_only_once_the_removed_ones_have_left_a_question_u
         hear_the_new_hubs(&mut stale, &replaced);
         stale.hear(0, NodeMessage::Has(founded().version()));
     }
+    let said = Vec::from_iter(stale.agent.impasses().iter().map(ToString::to_string));
+    assert!(said.len() == 1 && said[0].contains("Stop east-1"), "{said:?}");
     (0..TIME_TO_OBJECT.as_secs()).for_each(|_| hear_the_new_hubs(&mut stale, &replaced));
     assert_eq!(stale.cluster.retention(), None, "it took the lost configuration");
     hear_the_new_hubs(&mut stale, &replaced);
     assert_eq!(stale.cluster.version(), replaced.version());
+}
+
+/// It was not put back. The others were, and have their hubs again.
+#[test]
+fn a_node_does_not_wait_for_hubs_that_only_lost_changes_added() {
+    let mut lost = founded();
+    for (lane, to) in (0..3).zip(SPARE + 1..) {
+        let (role, named) = (HUB.in_lane(Lane(lane)), |it| format!("{it}{lane}"));
+        let (name, api, peer) = (named("lost"), named("api"), named("peer"));
+        let added = NodeConfig { name, api, peer, region: "east".into(), ..Default::default() };
+        let queue = Change::Queue { role, to, is_repair: false };
+        lost = changed(&lost, &[Change::Admit(added.into()), queue]);
+        lost = changed(&lost, &[role; 4].map(Change::Advance));
+    }
+    let again = Amendment { expects: founded().version(), changes: Vec::new() };
+    let (live, mut node) =
+        (founded().amend(&again, timeline(2)).unwrap(), TestNode::new(SPARE, &lost));
+    for _ in 0..=TIME_TO_OBJECT.as_secs() {
+        node.now = node.now + Duration::from_secs(1);
+        (0..2).for_each(|hub| _ = node.hear(hub, NodeMessage::of(&live)));
+    }
+    assert_eq!(node.cluster.version(), live.version());
 }
 
 // Known issue: later-configuration-spreads. It hears just what the stale node above ends by hearing.

@@ -3,7 +3,7 @@
 //! A higher version is not enough. When every hub has been put back to an earlier disk, a node that was
 //! not still has the changes that the log has lost, and must not bring them back.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use meridian_model::cluster::{Membership, RoleName, Version};
@@ -22,8 +22,8 @@ pub(crate) enum News {
     /// It outranks the log's, which must be committed again in the present timeline.
     Lost,
     /// Only hubs that this node does not know of have sent this version, so it must ask the others.
-    /// Until then it waits for these, which are silent and have not been removed.
-    Doubtful(Version, Vec<usize>),
+    /// With why it goes on waiting, if that takes an operator.
+    Doubtful(Version, Vec<String>),
     None,
 }
 
@@ -54,9 +54,8 @@ impl News {
             && !is_from_a_hub
         {
             let known = hosts_of_hubs(own, theirs.region_of(sender));
-            let is_awaited =
-                |it: &usize| witnesses.is_silent(now, *it) && !is_removed(&theirs, *it);
-            return Self::Doubtful(version, known.filter(is_awaited).collect());
+            let why = |node| witnesses.why_awaited(now, (me, own), (node, &theirs));
+            return Self::Doubtful(version, known.filter_map(why).collect());
         } else {
             is_from_a_hub.then_some(theirs)
         };
@@ -71,6 +70,8 @@ pub(crate) struct Witnesses {
     versions: BTreeMap<usize, Version>,
     /// When each was first asked about a [doubtful](News::Doubtful) one, if it has been silent since.
     asked: BTreeMap<usize, Instant>,
+    /// Those that have been heard after such a question.
+    answered: BTreeSet<usize>,
 }
 
 impl Witnesses {
@@ -80,11 +81,33 @@ impl Witnesses {
 
     /// Call it for each message.
     pub(crate) fn note_sign_of_life(&mut self, node: usize) {
-        self.asked.remove(&node);
+        self.answered.extend(self.asked.remove(&node).map(|_| node));
     }
 
     fn is_silent(&self, now: Instant, node: usize) -> bool {
         self.asked.get(&node).is_some_and(|asked| now - *asked >= TIME_TO_OBJECT)
+    }
+
+    /// What an operator must do about a node that `own` gives a hub, before `theirs` is believed.
+    fn why_awaited(
+        &self,
+        now: Instant,
+        (me, own): (usize, &Cluster),
+        (node, theirs): (usize, &Cluster),
+    ) -> Option<String> {
+        let [me, name] = [me, node].map(|it| &own.nodes()[it].name);
+        if self.is_silent(now, node) {
+            let why = format!("{me} believes no new hub until {name} has answered or been removed");
+            return (!is_removed(theirs, name)).then_some(why);
+        }
+        let objects =
+            self.answered.contains(&node) && self.versions.get(&node) <= Some(&own.version());
+        objects.then(|| {
+            format!(
+                "{me} believes no new hub while {name} runs with an older configuration. Stop {name}; \
+                 or, if the cluster has been put back, stop the nodes that have got hubs since"
+            )
+        })
     }
 
     /// Whether the sender's word will do. If only `theirs` gives it a hub, a lost change may have done so,
@@ -99,7 +122,8 @@ impl Witnesses {
         self.versions.insert(sender, theirs.version());
         let Some(hub) = hub_on(theirs, sender) else { return false };
         let agrees = |node: &usize| self.versions.get(node) == Some(&theirs.version());
-        let is_gone = |node| is_removed(theirs, node) && self.is_silent(now, node);
+        let is_gone =
+            |node: usize| is_removed(theirs, &own.nodes()[node].name) && self.is_silent(now, node);
         let is_borne_out = Agent::deciders(own).any(|node| agrees(&node))
             || hosts_of_hubs(own, hub.region()).filter(|node| *node != me).all(is_gone);
         let agreeing = hosts_of_hubs(theirs, hub.region()).filter(agrees).count();
@@ -114,8 +138,9 @@ fn is_new_hub(own: &Cluster, (node, theirs): (usize, &Cluster)) -> bool {
         && !own.eventual_roles(node).any(|role| matches!(role, Peer::Hub { .. }))
 }
 
-fn is_removed(cluster: &Cluster, node: usize) -> bool {
-    cluster.membership(node) == Membership::Removed
+/// One that only a lost change added can never be removed, and another may have its number.
+fn is_removed(cluster: &Cluster, name: &str) -> bool {
+    cluster.node_named(name).is_none_or(|node| cluster.membership(node) == Membership::Removed)
 }
 
 fn hub_on(cluster: &Cluster, node: usize) -> Option<Peer> {
