@@ -3,10 +3,8 @@
 Independent tests of the fixes left these. Each comes from reading the code, unless it says that it was seen. [The drill](drill.md#leads) has more.
 
 ## These could lose data or give a wrong answer
-- A rebuilt region replays its table of ids from a snapshot, and may forget other names than the original did.
 
 ## These could stop progress
-- Seen once, on a crowded machine: a stall of 36 s after two regions of five restarted.
 
 ## From the first reports on 0.2.0
 - Verdicts beside a conflict window that is bounded by weight, across a hub's restart; screens that trimmed early, and then a blackout; searches in transactions through restored regions and moved hubs.
