@@ -40,3 +40,5 @@ An independent review found that it was refused even its first. Test: `seven_hol
 
 No rule inside the table ends that. A name without stamps must be kept for ever, or its late copy runs twice. The table is bounded, and the number of holders is not. So some holder is in the end refused within its quota.
 The ways out are outside it, and neither was built: to refuse the token that does not fit, as above; or to keep those names on disk, where a verdict would wait for a read.
+
+A second reader agrees. A filter of fixed size in place of the names would not help: once full, it says `too_old` of new names, which is the same refusal.
