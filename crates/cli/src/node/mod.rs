@@ -73,7 +73,11 @@ pub(crate) async fn run(context: &GlobalArgs, command: NodeCommand) -> Result<Ex
     let cluster = amend(&status.cluster, |now| Ok(request.plan(now, &status)?.changes)).await?;
     let (cluster, moves) = progress::watch(cluster, &request).await?;
     context.remember(&cluster);
-    certify_gateways(context, &cluster).context("cannot give a gateway the balancers' names")?;
+    if let Err(error) = certify_gateways(context, &cluster) {
+        note(format_args!(
+            "warning: a gateway may lack the balancers' names, so run `meridian secrets renew`: {error:#}"
+        ));
+    }
     let added = Vec::from_iter(request.newcomers.iter().map(|node| node.name.as_str()));
     let outcomes = added.iter().map(|name| format!("{name} has been added.\n"));
     let mut text: String = outcomes.collect();
@@ -192,6 +196,7 @@ fn certify_gateways(context: &GlobalArgs, cluster: &Cluster) -> Result<()> {
     if !cluster.is_secure() || !secrets.authority().exists() {
         return Ok(());
     }
+    let _lock = lock_certificates(&secrets)?;
     let authority = Authority::open(cluster, &secrets)?;
     for node in cluster.present_nodes().map(|node| &cluster.nodes()[node]) {
         if node.roles.contains(&RoleName::Gateway) && authority.certify_as_gateway(node)? {
