@@ -16,6 +16,7 @@ import sys
 import tempfile
 import time
 import traceback
+from collections.abc import Callable, Sequence
 from contextlib import ExitStack, suppress
 from functools import partial
 from pathlib import Path
@@ -31,6 +32,7 @@ from test_backup import Json
 SITES = OneRegion, ThreeRegions
 NAMES = {"S3": "S3|s3://|archive", "PostgreSQL": "PostgreSQL|east-sql"}
 """How a message may refer to each server."""
+Step = Callable[["Drill"], None]
 
 
 class Command(Process):
@@ -65,19 +67,24 @@ class Drill:
     def say(self, *words: object) -> None:
         print(time.strftime("%T"), f"seed {self.seed}:", *words, flush=True)
 
-    def run(self) -> None:
-        """Any four seeds in a row have each kind of cluster, with servers and without."""
-        steps = [self.add, self.remove, self.replace, self.repair]
-        steps = [*self.draw.sample(steps, 2), self.reshard, self.retain, self.back_up, self.back_up]
+    def draw_steps(self) -> list[Step]:
+        steps: list[Step] = [Drill.add, Drill.remove, Drill.replace, Drill.repair]
+        steps = [*self.draw.sample(steps, 2), Drill.reshard, Drill.add_index, Drill.retain]
+        steps += [Drill.back_up, Drill.back_up]
         self.draw.shuffle(steps)
+        return steps
+
+    def run(self, steps: Sequence[Step]) -> None:
+        """Any four seeds in a row have each kind of cluster, with servers and without."""
         with ExitStack() as stack:
             self.open(SITES[self.seed % 2](self.folder / "old", stack, self.seed % 4 >= 2))
             self.ledger = Ledger(self.site.regions)
             with self.ledger.writing(self.site):
                 for step in steps:
-                    step()
+                    step(self)
                     self.check_stores()
-            self.restore(stack)
+            if self.backups:
+                self.restore(stack)
         for log in self.folder.glob("**/*.log"):
             crash = re.search(".*(panicked|starts it again).*", log.read_text(errors="replace"))
             assert not crash, f"{log}: {crash[0]}"
@@ -90,7 +97,7 @@ class Drill:
         site.recover()
 
     def node(self, region: str = "") -> str:
-        """Never `east-sql`, which cannot be moved: see `sql-node-replace-never-ends`."""
+        """Never `east-sql`, whose removal would take SQL away."""
         nodes = sorted(self.site.roles().keys() - {"east-sql"})
         return self.draw.choice([it for it in nodes if it.startswith(region)])
 
@@ -229,6 +236,13 @@ class Drill:
         if "archive" in wanted:
             self.extensible = None
 
+    def add_index(self) -> None:
+        report = self.order("index", "add", "status", "--kind", "text")
+        assert "status" in report["indexes"]["text"], report
+        for region in self.site.status()["regions"]:
+            with Client(region["http"], timeout=PATIENCE) as client:
+                self.ledger.require_hits(client)
+
     def retain(self) -> None:
         seconds = self.draw.choice([1, 3, 86_400])
         self.ledger.retention = seconds
@@ -278,7 +292,7 @@ def main() -> int:
             break
         drill = Drill(seed, Path(tempfile.mkdtemp(prefix=f"meridian-drill-{seed}-")))
         try:
-            drill.run()
+            drill.run(drill.draw_steps())
         except Exception:
             failed.append(seed)
             drill.say(f"FAILED; see {drill.folder}\n{traceback.format_exc()}")

@@ -68,6 +68,13 @@ class Ledger:
         wrong = [it for it in wrong if it[1] != it[2]]
         assert not wrong, f"{holder} differs from the acks at {position}: {wrong[:5]}"
 
+    def require_hits(self, client: Client) -> None:
+        """A search by words finds every parcel."""
+        page = settled(client, lambda: next(client.search(text="sent", count=True, latest=True)))
+        self.pass_by(page.position)
+        due = sum(ack <= page.position for acks in self.acks.values() for ack in acks)
+        assert page.count == due, f"a search at {page.position} finds {page.count} of {due}"
+
     def require_history(self, client: Client, through: int) -> bool:
         """Only what is past the retention is gone. Returns whether each region's first write is."""
         has_forgotten = True
