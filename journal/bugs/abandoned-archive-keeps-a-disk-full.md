@@ -8,7 +8,7 @@ An abandoned archive may be the last copy, so [a full node](abandon-never-frees-
 With every disk full there is no steward either.
 
 ## Fix
-Such a node [asks the serving archives' nodes itself](../../crates/steward/src/abandoned.rs), and they answer whether or not they have room. A copy is whole if it is refilled, or if the log has vouched for what it has saved.
+Such a node [asks the serving archives' nodes itself](../../crates/steward/src/abandoned.rs), and they answer whether or not they have room. A copy is whole if it is refilled, or if the log has vouched for it, and offers the rest.
 
 ## Test
 `a_node_with_no_room_deletes_an_abandoned_archive_beside_the_one_that_it_serves`, in `crates/cli/tests/processes/resharding.rs`, and `a_full_node_keeps_an_abandoned_archive_unless_the_serving_one_was_whole_just_now`, in `crates/steward/src/abandoned.rs`.

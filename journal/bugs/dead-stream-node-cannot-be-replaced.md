@@ -7,10 +7,12 @@ An independent test of the operator's tools destroyed every machine that held a 
 A stream [replays the archive](lost-stream-is-not-rebuilt.md) only once every sibling has declined. The copy that is being replaced stays a sibling until its move ends, and the move ends only once the new copy is filled.
 
 ## Fix
-A stream does not wait for a sibling that a repair is moving. The steward also turns a stream's planned move into a repair, if the old node dies before the new copy is filled.
+A stream does not wait for a sibling that a repair is moving. Only a steward makes a stream's move a repair, once the old node is dead: silent for `--repair-after`, or for a minute if an operator is removing it.
+
+At first a command did so too, from one missed poll. An independent review saw that a node which was only restarting would then lose its oldest events.
 
 ## Test
-`but_not_for_one_that_a_repair_is_replacing`, in `crates/stores/tests/replica/replay.rs`, and `a_streams_move_becomes_a_repair_if_the_old_node_dies_before_the_new_copy_is_filled`, in `crates/steward/src/tests/waits.rs`.
+`but_not_for_one_that_a_repair_is_replacing`, in `crates/stores/tests/replica/replay.rs`, and `a_streams_move_becomes_a_repair_if_the_old_node_dies_before_the_new_copy_is_filled` and `a_stream_is_given_up_only_once_the_node_that_is_being_replaced_has_been_silent_for_a_minute`, in `crates/steward/src/tests/waits.rs`.
 
 ## Cost
-If the machine was only down for over a minute, the new copy may have just the last day of events. A subscriber that is further behind then gets `too_old`.
+The command waits out that minute. If the machine was only down for over a minute, the new copy may have just the last day of events. A subscriber that is further behind then gets `too_old`.

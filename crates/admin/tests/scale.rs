@@ -155,6 +155,7 @@ fn status(cluster: &Cluster, index: usize, count: u64) -> NodeStatus {
                 seedings: 0,
                 lacks_donor: false,
                 refilled: true,
+                continues_in_log: true,
                 log_check: LogCheck::Confirmed,
             })
         }

@@ -191,6 +191,10 @@ pub struct StoreStatus {
     pub lacks_donor: bool,
     /// Since it started or was seeded, it has saved all that its stripe then had.
     pub refilled: bool,
+    /// Its log has vouched for it, and offers all that follows what it has saved. So it is whole with the
+    /// log, though it may have stopped for want of room, and never be refilled.
+    #[serde(default)]
+    pub continues_in_log: bool,
     /// How long ago a search or a watch may last have had a page from it, and so may want the next.
     pub unread_for: Option<Duration>,
     /// Why it cannot read a file that it needs to compact, and so to delete old history. It is not

@@ -10,7 +10,8 @@ use meridian_model::{Cluster, FoldNumber, Index, Instant, Peer, StoreKind};
 use meridian_protocol::planted::Bug;
 
 use crate::census::Census;
-use crate::{NodeReport, RoleReport};
+use crate::placement::is_stream;
+use crate::{NodeReport, REPAIR_AFTER, RoleReport};
 
 /// For followers to find the new leader, and for calls in progress to end.
 const HANDOVER: Duration = Duration::from_millis(500);
@@ -72,6 +73,16 @@ impl Situation<'_> {
         self.census.is_dead(self.cluster, node, self.repair_after)
     }
 
+    /// Whether a move's old holder is taken to be gone for good. An operator who is removing a stream's node
+    /// waits no longer for that than a repair does by default.
+    pub(crate) fn gives_up(&self, Move { role, from, .. }: Move) -> bool {
+        let is_leaving = self.cluster.membership(from) == Membership::Leaving;
+        self.is_dead(from)
+            || (is_stream(role)
+                && is_leaving
+                && self.census.is_dead(self.cluster, from, REPAIR_AFTER))
+    }
+
     /// Whether the role's node is known to be low on space.
     pub(crate) fn is_out_of_room(&self, role: Peer) -> bool {
         let disk = self.cluster.host(role).and_then(|node| self.census.report(node)?.disk.as_ref());
@@ -117,15 +128,7 @@ impl StageWatch {
             && cluster.membership(it.from) == Membership::Member
             && !self.may_have_the_last_copy(at);
         let is_unwanted = cluster.membership(it.to) != Membership::Member || is_needless_repair;
-        // A new stream waits for the old one, unless a repair has given that up.
-        let awaits_old_stream = matches!(it.role, Peer::Store { kind: StoreKind::Stream, .. })
-            && it.stage == Stage::Joining
-            && it
-                .successor
-                .and_then(|new| census.role(cluster, new))
-                .is_some_and(|it| !it.is_refilled);
-        let is_now_a_repair =
-            (!it.has_begun() || awaits_old_stream) && !it.is_repair && at.is_dead(it.from);
+        let is_now_a_repair = self.has_become_a_repair(at);
         let is_awaited = !is_unwanted && self.may_have_the_last_copy(at);
         if (at.is_dead(it.to) && !is_awaited) || (is_unwanted && !it.has_begun()) {
             return Decision::Abandon;
@@ -148,6 +151,15 @@ impl StageWatch {
             (Some(store), Some(barrier)) => Decision::AwaitSave(store, barrier.fold.next()),
             _ => Decision::Wait,
         }
+    }
+
+    /// A new stream waits for the old one unless its move is a repair, so that may have to begin again as one.
+    fn has_become_a_repair(&self, at: Situation<'_>) -> bool {
+        let Move { role, successor, stage, is_repair, .. } = self.subject;
+        let new = successor.and_then(|it| at.census.role(at.cluster, it));
+        let awaits_old_stream =
+            is_stream(role) && stage == Stage::Joining && new.is_some_and(|it| !it.is_refilled);
+        (stage == Stage::Queued || awaits_old_stream) && !is_repair && at.gives_up(self.subject)
     }
 
     /// Whether the group has committed nothing without its draining replica, for all the probes. The others
@@ -224,10 +236,14 @@ impl StageWatch {
     fn can_be_spared(&self, at: Situation<'_>) -> bool {
         let is_prompt = |node| at.census.silence(node).is_zero();
         let mut heirs = self.survivors(at.cluster).chain(self.subject.successor);
-        heirs.all(|heir| {
-            self.role(at, heir).is_some_and(|it| it.is_refilled)
-                && at.cluster.host(heir).is_some_and(is_prompt)
-        })
+        // Its folder is deleted at the end, and only an operator can choose between two histories.
+        let is_diverged =
+            at.census.role(at.cluster, self.subject.role).is_some_and(|it| it.is_diverged);
+        !is_diverged
+            && heirs.all(|heir| {
+                self.role(at, heir).is_some_and(|it| it.is_refilled)
+                    && at.cluster.host(heir).is_some_and(is_prompt)
+            })
     }
 
     fn has_drained(&mut self, at: Situation<'_>) -> bool {

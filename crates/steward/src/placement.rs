@@ -251,7 +251,9 @@ impl Placement {
             let (role, from) = (RoleName::from(role), &self.cluster.nodes()[from].name);
             ChangeError::Refused(format!("no node can take {role} from {from}: {why}"))
         })?;
-        self.apply(Change::Queue { role, to, is_repair: self.absent.contains(&from) })
+        // A stream's repair gives up its oldest events, so one silence is not enough. The steward decides.
+        let is_repair = self.absent.contains(&from) && !is_stream(role);
+        self.apply(Change::Queue { role, to, is_repair })
     }
 
     fn may_take(&self, role: Peer, to: usize) -> Result<(), ChangeError> {
@@ -382,6 +384,10 @@ fn first_fit(
 
 pub(crate) fn has_data(role: Peer) -> bool {
     !matches!(role, Peer::Gateway { .. })
+}
+
+pub(crate) fn is_stream(role: Peer) -> bool {
+    matches!(role, Peer::Store { kind: StoreKind::Stream, .. })
 }
 
 /// A role's rough share of the work. It only ranks the nodes, since their real load is not known.

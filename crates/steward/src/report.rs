@@ -39,10 +39,12 @@ pub struct RoleReport {
     pub peer: Peer,
     /// See [`Status::is_refilled`].
     pub is_refilled: bool,
-    /// It is a store that has saved something, and whose log has vouched for it. So the log had all that it
-    /// lacked when it was last opened. One that has stopped for want of room never counts as refilled.
+    /// See [`StoreStatus::continues_in_log`](meridian_protocol::status::StoreStatus::continues_in_log).
     #[serde(default)]
     pub continues_in_log: bool,
+    /// It holds what its log does not, which may be the only copy of acked writes.
+    #[serde(default)]
+    pub is_diverged: bool,
     /// It is a replica that has yet to join its group.
     pub is_empty: bool,
     /// It is superseded, or is empty and does not stand in.
@@ -84,8 +86,8 @@ impl RoleReport {
         Self {
             peer,
             is_refilled: status.is_refilled(),
-            continues_in_log: matches!(status, Status::Store(it)
-                if it.saved.fold > FoldNumber::ZERO && it.log_check == LogCheck::Confirmed),
+            continues_in_log: matches!(status, Status::Store(it) if it.continues_in_log),
+            is_diverged: status.log_check() == LogCheck::Diverged,
             is_empty: status.groups().any(|group| group.replica_state == ReplicaState::Empty),
             lacks_a_vote: status.groups().any(|it| {
                 matches!(it.replica_state, ReplicaState::Empty | ReplicaState::Superseded)

@@ -69,7 +69,9 @@ impl SetWatch {
             copy.map_or(silent_for, |it| it.unread_for).is_some_and(|it| it < at.linger / divisor)
         };
         Bug::SwitchUnbuilt.is_planted()
-            || self.have_taken_over(at, &serving, &own, orders) && !own.iter().any(is_read)
+            || self.have_taken_over(at, &serving, &own, orders)
+                && !own.iter().any(is_read)
+                && !own.iter().flatten().any(|it| it.is_diverged)
     }
 
     fn have_taken_over(

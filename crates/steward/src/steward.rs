@@ -12,7 +12,7 @@ use serde::{Deserialize, Serialize};
 use crate::moves::{Decision, Situation, StageWatch};
 use crate::placement::has_data;
 use crate::sets::{SetWatch, lacks_a_shard};
-use crate::{NodeMessage, Placement};
+use crate::{NodeMessage, Placement, REPAIR_AFTER};
 
 /// If more than one in so many of a region's nodes are silent, and more than one, the cause is
 /// probably one that will pass, such as a rack's power. Copying all their data would only add load.
@@ -76,10 +76,10 @@ impl Steward {
         });
         plan.balancer_names = names.collect();
         let recalling_since = self.recalling_since.take().unwrap_or(at.now);
-        self.stalls.retain(|_, since| at.now - *since < at.repair_after);
+        self.stalls.retain(|_, since| at.now - *since < at.repair_after.min(REPAIR_AFTER));
         for stage in &mut self.stages {
-            let Move { role, from, to, .. } = stage.subject;
-            let is_repair = stage.subject.is_repair || at.is_dead(from);
+            let Move { role, to, .. } = stage.subject;
+            let is_repair = stage.subject.is_repair || at.gives_up(stage.subject);
             let changes = match stage.decide(at, &plan.cluster) {
                 Decision::Wait => continue,
                 Decision::AwaitSave(store, fold) => {

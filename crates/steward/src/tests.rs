@@ -232,6 +232,7 @@ pub(crate) fn running(peer: Peer, is_refilled: bool) -> RoleReport {
         peer,
         is_refilled,
         continues_in_log: is_refilled,
+        is_diverged: false,
         is_empty,
         lacks_a_vote,
         is_isolated,

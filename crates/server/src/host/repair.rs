@@ -194,6 +194,7 @@ mod tests {
                 log_check: LogCheck::Confirmed,
                 lacks_donor: false,
                 refilled,
+                continues_in_log: refilled,
             });
             now = now + CHECK_EVERY;
             repair.is_done(now, &store, false, &mut Vec::new())

@@ -8,6 +8,7 @@ use super::*;
 use crate::report::GroupReport;
 use crate::{LINGER, NodeMessage};
 
+const A_WEEK: Duration = Duration::from_secs(7 * 86_400);
 const EAST: Region = Region(0);
 const STRIPE: RoleName = RoleName::Stripe(Stripe(0));
 const MOVING: Peer = Peer::Stripe { region: EAST, stripe: Stripe(0), lane: Lane(0) };
@@ -19,12 +20,13 @@ struct Stewarded {
     steward: Steward,
     seconds: u64,
     discarded: BTreeSet<RoleName>,
+    repair_after: Duration,
 }
 
 impl Stewarded {
     fn new(cluster: Cluster) -> Self {
         let (census, steward, seconds, discarded) = Default::default();
-        Self { cluster, census, steward, seconds, discarded }
+        Self { cluster, census, steward, seconds, discarded, repair_after: REPAIR_AFTER }
     }
 
     /// Also gives the first of the new shards.
@@ -47,7 +49,9 @@ impl Stewarded {
                 edit(&mut report);
                 self.census.hear(node, now, report);
             }
-            let (at, mut orders) = (situation(now, &self.cluster, &self.census), Vec::new());
+            let at = situation(now, &self.cluster, &self.census);
+            let (at, mut orders) =
+                (Situation { repair_after: self.repair_after, ..at }, Vec::new());
             for change in self.steward.next(at, EAST, &mut orders) {
                 self.cluster.apply(&change).unwrap();
             }
@@ -103,6 +107,7 @@ fn a_planned_move_is_kept_if_the_repair_has_another_place() {
 #[test]
 fn a_drained_replica_is_given_back_while_its_group_commits_nothing() {
     let (mut east, role) = (Stewarded::moving_a_replica(1), MOVING);
+    east.repair_after = A_WEEK;
     let drains = (0..60).any(|_| {
         east.pass(Duration::from_secs(1), &[], |_| ());
         east.cluster.is_draining(role)
@@ -337,4 +342,47 @@ fn a_streams_move_becomes_a_repair_if_the_old_node_dies_before_the_new_copy_is_f
     let moves =
         Vec::from_iter(east.cluster.moves().iter().map(|it| (it.to, it.is_repair, it.stage)));
     assert_eq!(moves, [(new, true, Stage::Joining)]);
+}
+
+#[test]
+fn a_stream_is_given_up_only_once_the_node_that_is_being_replaced_has_been_silent_for_a_minute() {
+    let mut east = Stewarded::new(with_spares(2));
+    let (shard, old, new) = (east.first_serving(StoreKind::Stream), SPARE, SPARE + 1);
+    let role = east.cluster.holders(EAST, shard).next().unwrap();
+    east.cluster.apply(&Change::Queue { role, to: old, is_repair: false }).unwrap();
+    while east.cluster.apply(&Change::Advance(role)).is_ok() {}
+    let mut plan = Placement::new(&east.cluster, [old], []);
+    plan.apply(Change::Dismiss(old)).unwrap();
+    plan.bequeath(old, new).unwrap();
+    (east.cluster, east.repair_after) = (plan.cluster, A_WEEK);
+    for (time, is_repair) in [(REPAIR_AFTER * 9 / 10, false), (REPAIR_AFTER / 5, true)] {
+        east.pass(time, &[old], |report| {
+            report
+                .roles
+                .iter_mut()
+                .for_each(|it| it.is_refilled = RoleName::from(it.peer) != shard);
+        });
+        assert_eq!(east.cluster.moves()[0].is_repair, is_repair);
+    }
+}
+
+#[test]
+fn a_copy_that_has_diverged_is_neither_retired_nor_moved_until_it_is_emptied() {
+    for is_resharded in [true, false] {
+        let mut east = Stewarded::new(with_spares(1));
+        let old = east.cluster.holders(EAST, east.first_serving(StoreKind::Kv)).next().unwrap();
+        if is_resharded {
+            east = Stewarded::building(&east.cluster, StoreKind::Kv).0;
+        } else {
+            east.cluster.apply(&Change::Queue { role: old, to: SPARE, is_repair: false }).unwrap();
+        }
+        for is_diverged in [true, false] {
+            east.pass(2 * REPAIR_AFTER, &[], |report| {
+                for it in report.roles.iter_mut().filter(|it| it.peer == old) {
+                    (it.is_diverged, it.is_refilled) = (is_diverged, !is_diverged);
+                }
+            });
+            assert_eq!(east.cluster.has(old), is_diverged, "resharded: {is_resharded}");
+        }
+    }
 }

@@ -653,6 +653,11 @@ impl Role for StoreReplica {
         // A copy that is stopped shows no other activity, and the log may have left it behind.
         let is_behind_the_log = self.is_stopped() && needs_seeding;
         let refilled = self.refill.is_done() && !is_behind_the_log;
+        let continues_in_log = log_check == LogCheck::Confirmed
+            && !needs_seeding
+            && saved.fold > FoldNumber::ZERO
+            && self.follower.offered_head(now).is_some()
+            && self.follower.stranded_below(now, saved.fold.into()).is_none();
         Status::Store(StoreStatus {
             applied,
             saved,
@@ -662,6 +667,7 @@ impl Role for StoreReplica {
             log_check,
             lacks_donor,
             refilled,
+            continues_in_log,
             unread_for: self.last_read.map(|read| now - read),
             compaction_blocked: self.compaction_blocked.as_ref().map(|(why, _)| why.clone()),
         })

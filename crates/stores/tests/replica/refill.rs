@@ -120,3 +120,18 @@ fn a_stopped_copy_that_the_log_has_left_behind_is_not_refilled() {
         assert!(!status(&world).is_refilled());
     }
 }
+
+#[test]
+fn a_copy_on_a_full_disk_continues_in_the_log_only_until_that_is_trimmed_past_its_save() {
+    let mut world = ReplicaWorld::new(0, &[ME]);
+    world.write(5);
+    world.catch_up();
+    world.copies[&ME].store.save().unwrap();
+    world.write(5);
+    world.start(ME);
+    world.input(ME, Input::LowOnDisk(true));
+    world.until(|world| world.status(ME).continues_in_log);
+    assert!(!world.status(ME).refilled);
+    world.trim();
+    world.until(|world| !world.status(ME).continues_in_log);
+}
