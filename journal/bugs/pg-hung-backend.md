@@ -14,7 +14,7 @@ A backend that waits for a lock is kept, and the node logs the processes ahead o
 `test_a_backend_that_hangs_is_left_for_a_new_one` and `test_a_backend_that_waits_for_a_lock_is_kept`, in `testing/interop/test_postgres_upkeep.py`.
 
 ## Cost
-A statement of about 4 MiB must cross the link within two timeouts, 40 s by default.
+A statement of about 4 MiB must cross the link [within a minute](slow-link-stops-sql.md).
 
 ## What is left
 One that hangs inside a statement looks like one that is slow. Leaving it would seldom help: a writer in a transaction has the lock on the shard's row, which only that process can give up, and it heeds no `pg_terminate_backend`. The new claim would wait behind it.

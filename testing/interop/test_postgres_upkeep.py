@@ -5,8 +5,12 @@
 import copy
 import os
 import signal
+import socket
+import socketserver
 import subprocess
-from contextlib import ExitStack
+import threading
+import time
+from contextlib import ExitStack, suppress
 
 import pytest
 from meridian import update
@@ -240,14 +244,20 @@ def block_writers(tables, stack, cluster):
     return holder, eventually("both writers wait", lambda: tables.query(waiting))[0]
 
 
-def test_a_backend_that_hangs_is_left_for_a_new_one(tables, stack, tmp_path):
+@pytest.mark.parametrize("sets_role", [False, True])
+def test_a_backend_that_hangs_is_left_for_a_new_one(tables, stack, tmp_path, sets_role):
     def has_frozen_outside_a_transaction():
         with ExitStack() as attempt:
             if tables.query(is_idle):
                 freeze(attempt, [backend])
                 return tables.query(is_idle) and stack.push(attempt.pop_all())
 
-    cluster = Small(tmp_path, stack, f"{tables.url}?connect_timeout=2").found().grow()
+    url = f"{tables.url}?connect_timeout=2"
+    if sets_role:
+        name = tables.url.rpartition("/")[2]
+        tables.query(f"CREATE ROLE {name}; GRANT CREATE ON DATABASE {name} TO {name}")
+        url += f"&options=-crole%3D{name}"
+    cluster = Small(tmp_path, stack, url).found().grow()
     tables.at(write(cluster))
     eventually("the cluster is healthy", cluster.is_healthy)
     holder, [backend, _] = block_writers(tables, stack, cluster)
@@ -256,6 +266,43 @@ def test_a_backend_that_hangs_is_left_for_a_new_one(tables, stack, tmp_path):
     holder.execute("COMMIT")
     eventually("a writer hangs", has_frozen_outside_a_transaction)
     tables.at(write(cluster))
+
+
+def slow_link(stack, port):
+    """Gives the port of a relay that carries at most 500 kB a second."""
+
+    def pump(source, sink):
+        with suppress(OSError):
+            while chunk := source.recv(1 << 14):
+                sink.sendall(chunk)
+                time.sleep(len(chunk) / 500_000)
+            sink.shutdown(socket.SHUT_RDWR)
+
+    class Relay(socketserver.BaseRequestHandler):
+        def handle(self):
+            with socket.create_connection(("127.0.0.1", port)) as far:
+                threading.Thread(target=pump, args=[far, self.request], daemon=True).start()
+                pump(self.request, far)
+
+    server = stack.enter_context(socketserver.ThreadingTCPServer(("127.0.0.1", 0), Relay))
+    server.daemon_threads = True
+    threading.Thread(target=server.serve_forever, daemon=True).start()
+    stack.callback(server.shutdown)
+    return server.server_address[1]
+
+
+def test_a_backend_that_reads_from_a_slow_link_is_kept(tables, stack, tmp_path):
+    port = tables.postgres.port.number
+    url = tables.url.replace(f":{port}/", f":{slow_link(stack, port)}/")
+    cluster = Small(tmp_path, stack, f"{url}?connect_timeout=2").found().grow()
+    tables.at(write(cluster))
+    large = update("large").set(a="x" * 1_000_000, b="x" * 1_000_000)
+    position = cluster.client().write_if([], [large]).position
+
+    def is_left():
+        return any(it.logged("neither runs a statement") for it in cluster.sql)
+
+    assert follows(tables, position, is_left)
 
 
 def test_a_backend_that_waits_for_a_lock_is_kept(tables, stack, tmp_path):

@@ -11,9 +11,11 @@ use tokio_postgres::types::Type;
 
 use crate::postgres::address::PgHost;
 
-/// An aggregate gives a row even if the backend has gone.
+/// An aggregate gives a row even if the backend has gone. Inside a transaction, it may be reading a
+/// large statement from a slow link, so it has as long as the server gives a silent writer.
 const ACTIVITY: &str = "SELECT
-        count(*) FILTER (WHERE wait_event_type IS DISTINCT FROM 'Client') = 0 AS is_idle,
+        count(*) FILTER (WHERE wait_event_type IS DISTINCT FROM 'Client'
+            OR (state <> 'idle' AND state_change > now() - interval '60s')) = 0 AS is_idle,
         pg_blocking_pids($1) AS blockers
     FROM pg_stat_activity WHERE pid = $1";
 
@@ -44,9 +46,13 @@ async fn is_idle(host: &PgHost, backend: i32) -> Result<bool> {
         }
         Err(_) => return Ok(false),
     };
+    let ask = async {
+        // Only the role that logged in is shown what its backends do.
+        client.batch_execute("SET ROLE NONE").await?;
+        client.query_typed_one(ACTIVITY, &[(&backend, Type::INT4)]).await
+    };
     // A pooler may have no connection to spare.
-    let answer =
-        timeout(host.timeout(), client.query_typed_one(ACTIVITY, &[(&backend, Type::INT4)])).await;
+    let answer = timeout(host.timeout(), ask).await;
     let Ok(Ok(row)) = answer else { return Ok(false) };
     let blockers: Vec<i32> = row.try_get("blockers")?;
     if !blockers.is_empty() {
