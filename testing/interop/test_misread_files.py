@@ -342,8 +342,8 @@ def test_an_index_that_pandas_saves_as_a_range_is_a_column(load: Importer) -> No
         return pa.table({"id": [*"ab"]}, metadata={"pandas": json.dumps(pandas)})
 
     assert load(indexed("year")) == {"a": {"year": 2030}, "b": {"year": 2025}}
-    assert load(indexed("year"), "--key=year") == {"2030": {"id": "a"}, "2025": {"id": "b"}}
     assert 'column "year" is counted from the order of the rows' in load.said
+    assert load(indexed("year"), "--key=year") == {} and "index=True" in load.said
     assert load(indexed(0))["a"] == {"0": 2030}
     assert (load(indexed("year"), "--ignore=year"), load.status) == ({}, 0)
     assert (load(indexed(None)), load.status) == ({}, 0)

@@ -72,6 +72,12 @@ impl ParquetFile {
         let index =
             RangeIndex::read(metadata).filter(|it| it.fits(metadata.num_rows().cast_unsigned()));
         let usage = index.as_ref().map(|it| options.use_of(&it.name));
+        ensure!(
+            usage != Some(ColumnUse::Key),
+            "pandas saved column {:?} as a range, which gives the wrong keys if another tool has \
+             sorted the rows; save it with index=True",
+            options.key
+        );
         // A name that an export has made up may be longer than an attribute's.
         let names = own.iter().map(Column::name).chain(index.iter().map(|it| &*it.name));
         let names = names.filter(|it| *it == options.key || attributes.of(it) == *it);
