@@ -4,11 +4,13 @@
 
 import asyncio
 import itertools
+import json
 
+import httpx
 import pytest
 from meridian import AsyncClient, Client, Denied, Entry, update
 
-from harness import eventually
+from harness import PATIENCE, eventually
 from test_privacy import secured
 
 
@@ -49,3 +51,19 @@ def test_a_client_that_only_watches_learns_its_regions_gateways(demo, own, kind)
     else:
         any(knows_all() for _ in itertools.islice(events, 45))
     assert knows_all()
+
+
+def test_a_snapshots_page_fits_no_other_filter(demo, own):
+    def first_event(**filter):
+        url, query = f"{demo.url()}/v1/watch", {"snapshot": "true", "bookmark": bookmark, **filter}
+        with httpx.stream("GET", url, params=query, timeout=PATIENCE) as answer:
+            data = (it[5:] for it in answer.iter_lines() if it.startswith("data:"))
+            return json.loads(next(data)) if answer.is_success else answer.status_code
+
+    client, updates = demo.client(), [update(f"{own}{n}").set(n=n) for n in range(2_500)]
+    for start in range(0, len(updates), 500):
+        assert all(isinstance(it, int) for it in client.write_many(updates[start : start + 500]))
+    bookmark = client.bookmark
+    page = first_event(prefix=own, share="0/2")["next_page"]
+    assert first_event(prefix=own, share="0/2", page=page)["entities"]
+    assert first_event(prefix=own, page=page) == first_event(share="0/2", page=page) == 400

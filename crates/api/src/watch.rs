@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use meridian_model::api::{At, Call, Error, PageToken, Reply};
 use meridian_model::query::KeyFilter;
-use meridian_model::{Bookmark, Bucket, Buckets, Key, Name, Position, ScanCursor};
+use meridian_model::{Bookmark, Bucket, Buckets, Key, Name, Position, ScanCursor, ScanQuestion};
 
 /// The entities asked for in one call.
 pub const SCAN_PAGE: u32 = 1_000;
@@ -69,10 +69,10 @@ impl WatchCursor {
         page: PageToken,
         bookmark: &mut Option<Bookmark>,
     ) -> Result<Self, Error> {
-        let prefix = filter.prefix.clone();
-        let (call, _) = ScanCursor::call(prefix, SCAN_PAGE, Some(page), At::Recent, bookmark)?;
+        let (call, _) =
+            ScanCursor::filtered_call(filter, SCAN_PAGE, Some(page), At::Recent, bookmark)?;
         match call {
-            Call::Scan { at, after: Some(key), after_attribute, .. } if filter.matches(&key) => {
+            Call::Scan { filter, at, after: Some(key), after_attribute, .. } => {
                 let phase = WatchPhase::Scanning { at, after: Some(key), after_attribute };
                 Ok(Self { filter, phase })
             }
@@ -96,6 +96,11 @@ impl WatchCursor {
             }
             WatchPhase::Following { after } => Call::Events { filter, after, limit: EVENTS_PAGE },
         }
+    }
+
+    /// For the tokens of its snapshot's pages.
+    pub fn question(&self) -> ScanQuestion {
+        ScanQuestion::of(&self.filter)
     }
 
     pub fn is_scanning(&self) -> bool {

@@ -6,7 +6,7 @@ use serde::{Deserialize, Serialize};
 use crate::api::{At, Call, CallResponse, Error, PageToken, Reply};
 use crate::codec::Trailing;
 use crate::query::KeyFilter;
-use crate::{Bookmark, Date, Edition, Editions, Format, Key, Name, Position, codec};
+use crate::{Bookmark, Buckets, Date, Edition, Editions, Format, Key, Name, Position, codec};
 
 #[derive(Debug, Serialize, Deserialize)]
 pub struct ScanCursor {
@@ -22,7 +22,17 @@ pub struct ScanCursor {
 pub struct ScanQuestion {
     /// The prefix is so much of the cursor's key.
     prefix_bytes: u32,
+    /// A watch's snapshot may be of one entity, which is then that key, or of a share.
+    has_entity: bool,
+    buckets: Buckets,
     time: Option<Date>,
+}
+
+impl ScanQuestion {
+    pub fn of(KeyFilter { entity, prefix, buckets }: &KeyFilter) -> Self {
+        let (prefix_bytes, has_entity) = (prefix.len() as u32, entity.is_some());
+        Self { prefix_bytes, has_entity, buckets: *buckets, time: None }
+    }
 }
 
 #[derive(Debug, Serialize, Deserialize)]
@@ -41,7 +51,8 @@ impl ScanOrigin {
     }
 
     fn fits(&self, asked: ScanQuestion, bookmark: Option<&Bookmark>) -> bool {
-        asked.prefix_bytes == self.question.prefix_bytes
+        let filter = |it: ScanQuestion| (it.prefix_bytes, it.has_entity, it.buckets);
+        filter(asked) == filter(self.question)
             && (asked.time.is_none() || asked.time == self.question.time)
             && bookmark.is_none_or(|it| it.can_join(&self.log))
     }
@@ -74,9 +85,18 @@ impl ScanCursor {
         at: At,
         bookmark: &mut Option<Bookmark>,
     ) -> Result<(Call, ScanQuestion), Error> {
+        Self::filtered_call(KeyFilter { prefix, ..KeyFilter::default() }, limit, page, at, bookmark)
+    }
+
+    pub fn filtered_call(
+        filter: KeyFilter,
+        limit: u32,
+        page: Option<PageToken>,
+        at: At,
+        bookmark: &mut Option<Bookmark>,
+    ) -> Result<(Call, ScanQuestion), Error> {
         let time = if let At::Time(time) = at { Some(time) } else { None };
-        let mut question = ScanQuestion { prefix_bytes: prefix.len() as u32, time };
-        let filter = KeyFilter { prefix, ..KeyFilter::default() };
+        let mut question = ScanQuestion { time, ..ScanQuestion::of(&filter) };
         let Some(PageToken(token)) = page else {
             return Ok((
                 Call::Scan {

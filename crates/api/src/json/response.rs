@@ -147,7 +147,11 @@ pub enum EventData<'a> {
 }
 
 /// The server-sent events for one step of a watch.
-pub fn events<'a>(step: &'a CallResponse, cluster: &'a Cluster) -> Vec<SseEvent<'a>> {
+pub fn events<'a>(
+    step: &'a CallResponse,
+    cluster: &'a Cluster,
+    scan: ScanQuestion,
+) -> Vec<SseEvent<'a>> {
     let bookmark = step.bookmark.to_string();
     match &step.reply {
         Reply::Events { entries, through, .. } if entries.is_empty() => {
@@ -161,7 +165,8 @@ pub fn events<'a>(step: &'a CallResponse, cluster: &'a Cluster) -> Vec<SseEvent<
             })
             .collect(),
         Reply::Scan { position, more, .. } => {
-            let (id, data) = ((!more).then_some(*position), ResponseBody(step, cluster, None));
+            let (id, data) =
+                ((!more).then_some(*position), ResponseBody(step, cluster, Some(scan)));
             vec![SseEvent { name: Some("snapshot"), id, data: EventData::Snapshot(data) }]
         }
         _ => Vec::new(),

@@ -6,7 +6,7 @@ use meridian_api::{json, watch};
 use meridian_client::{Error, Event, Start};
 use meridian_model::api::Reply;
 use meridian_model::query::KeyFilter;
-use meridian_model::{Buckets, Key, Position};
+use meridian_model::{Buckets, Key, Position, ScanQuestion};
 
 use super::syntax;
 use super::{CliClient, ConnectionArgs, query, show};
@@ -52,7 +52,8 @@ impl WatchArgs {
         };
         // A watch waits out any outage, which is no help to someone whose cluster is not running.
         cli.client.ready().await?;
-        let mut watch = cli.client.watch(KeyFilter { entity: self.entity, prefix, buckets }, start);
+        let filter = KeyFilter { entity: self.entity, prefix, buckets };
+        let (scan, mut watch) = (ScanQuestion::of(&filter), cli.client.watch(filter, start));
         let mut entries = 0;
         while Some(entries) != self.count {
             let reply = match watch.next().await? {
@@ -68,7 +69,7 @@ impl WatchArgs {
                     Reply::Events { through: entry.position, entries: vec![entry], more: false }
                 }
             };
-            if print(cli, reply).is_break() {
+            if print(cli, reply, scan).is_break() {
                 break;
             }
         }
@@ -76,10 +77,10 @@ impl WatchArgs {
     }
 }
 
-fn print(cli: &CliClient<'_>, reply: Reply) -> ControlFlow<()> {
+fn print(cli: &CliClient<'_>, reply: Reply, scan: ScanQuestion) -> ControlFlow<()> {
     let step = query::response(&cli.client, reply);
     if cli.context.json {
-        let events = json::events(&step, &cli.cluster);
+        let events = json::events(&step, &cli.cluster, scan);
         events.iter().try_for_each(|event| output::json_line(&event.data))
     } else {
         output::line(show::watch_step(&step, &cli.cluster))

@@ -12,8 +12,8 @@ use axum::http::header::{ACCEPT, CACHE_CONTROL, CONTENT_TYPE};
 use axum::response::{IntoResponse, Response};
 use futures_util::{StreamExt, stream};
 use meridian_api::json::{self, SseEvent, WatchQuery};
-use meridian_model::Cluster;
 use meridian_model::api::{CallResponse, Code, Error};
+use meridian_model::{Cluster, ScanQuestion};
 use serde::Serialize;
 use serde_json::ser::{Formatter, Serializer};
 
@@ -47,12 +47,13 @@ async fn open(
     let start = query.parse(request.headers().get("last-event-id").map(|id| id.as_bytes()))?;
     // The first step may wait for minutes, and nothing is charged for headers.
     drop(request);
+    let scan = start.0.question();
     let steps = watch::open(front.clone(), connection, start, timeout).await?;
     // One chunk for a whole step, so that its events cost one write. An error ends the stream.
-    Ok(Body::from_stream(stream::unfold(Some((front, steps.boxed())), async |watch| {
+    Ok(Body::from_stream(stream::unfold(Some((front, steps.boxed())), move |watch| async move {
         let (front, mut steps) = watch?;
         let text = match steps.next().await? {
-            Ok(step) => front.render(step, write_events).await,
+            Ok(step) => front.render(step, move |it, of, to| write_events(it, of, scan, to)).await,
             Err(error) => Err(error),
         };
         let watch = text.is_ok().then_some((front, steps));
@@ -86,8 +87,13 @@ fn error_event(error: &Error) -> String {
     format!("event: error\ndata: {}\n\n", json::error(error))
 }
 
-fn write_events(step: &CallResponse, cluster: &Cluster, to: &mut dyn Write) -> io::Result<()> {
-    json::events(step, cluster).iter().try_for_each(|SseEvent { name, id, data }| {
+fn write_events(
+    step: &CallResponse,
+    cluster: &Cluster,
+    scan: ScanQuestion,
+    to: &mut dyn Write,
+) -> io::Result<()> {
+    json::events(step, cluster, scan).iter().try_for_each(|SseEvent { name, id, data }| {
         name.iter().try_for_each(|name| writeln!(to, "event: {name}"))?;
         id.iter().try_for_each(|id| writeln!(to, "id: {id}"))?;
         to.write_all(b"data: ")?;
