@@ -28,7 +28,7 @@ Only those that could lose data or give a wrong answer. "By reading" means that 
 | A JSON array, pandas' default JSON, a repeated key of a map or an object, two unnamed columns, a bad row's say in the types. | Each gets a message now. | Run on the command line. |
 | A two-level Parquet list. | It imports as one list. | `a_two_level_parquet_list_is_one_list` |
 | A 32-bit 12.3 becomes 12.300000190734863. | Ruled out: that is its exact value. | Run on the command line. |
-| `find_in_stream` asks the wrong region behind a proxy that drops `meridian-region`. | Ruled out, by reading. A region calls an id too old only once the batch that ruled it out is merged, so every region's `latest` has the write. | [too-old-write-runs-after-rebuild](bugs/too-old-write-runs-after-rebuild.md) |
+| `find_in_stream` asks the wrong region behind a proxy that drops `meridian-region`. | Ruled out. A region calls an id too old only once the batch that ruled it out is merged. Another write of the call may be acked and unmerged, but the `latest` read has the client's bookmark, so any region waits for it. Go was only read. | `test_no_region_rules_out_a_write_that_another_has_acked`, in `testing/interop/test_settling.py` |
 | A move compares its new copy with itself, or with a silent one. | Ruled out, by reading. That comparison is only about lag. The new copy must also be refilled, which is what protects the data. | `has_joined`, in `crates/steward/src/moves.rs` |
 | A copy of a node's folder takes the original's archive on S3. | No wrong answer: when it was seen, the original stopped as diverged. | |
 | `ωδη` does not find `ᾠδή`, nor `oahu` `ʻOahu`. | Ruled out. Unicode folds the subscript to an iota, and counts the ʻokina as a letter. | |

@@ -96,6 +96,28 @@ def test_a_gateway_that_is_unavailable_gives_the_connection_back_to_the_balancer
     assert (refused.status_code, refused.headers.get("connection")) == (503, "close")
 
 
+def test_no_region_rules_out_a_write_that_another_has_acked(demo, own):
+    """The proxy hides which region answers, but the client's bookmark covers the ack."""
+
+    def hide_region(_, forward):
+        status, headers, body = forward()
+        return status, [it for it in headers if it[0].lower() != "meridian-region"], body
+
+    with Proxy(demo.url("west-1"), hide_region) as proxy:
+        client = Client(proxy.address, timeout=PATIENCE)
+        forgotten = TooOld()
+        forgotten.look_after = client.write(update(own).set(n=0))
+        prepared = client.prepare_write_many([update(own).set(n=1)], regional=True)
+        with demo.fault("cut", "west"):
+            assert client.settle(prepared) == [None]
+            prepared._note_forgotten(forgotten)
+            proxy.upstream = demo.nodes["east-1"]["api"]
+            with pytest.raises(Refused):
+                client.with_timeout(2).find_in_stream(prepared)
+        # The proxy cannot pass a watch on.
+        assert None not in demo.client().find_in_stream(prepared)
+
+
 def test_a_forgotten_batch_is_found_by_a_token_with_two_prefixes(tmp_path):
     with secured(tmp_path) as node:
         client = node.client(token=node.token(prefixes=("shipment/", "truck/")))

@@ -129,6 +129,19 @@ async fn a_repeat_that_settles_nothing_is_unknown_and_a_late_one_is_not_sent() {
 }
 
 #[tokio::test]
+async fn a_repeat_that_is_invalid_in_every_send_is_settled() {
+    let shell = Shell::open().await;
+    shell.cluster.set(0..9, GatewayBehaviour::Slow);
+    let id = shell.json("transact --add e.n=1 --timeout-ms 1500", 4).await["id"].take();
+    let again = format!("transact --add e.n=1 --id {}:1", id["client"].as_str().unwrap());
+    for (in_every_send, exit) in [(false, 4), (true, 1)] {
+        let invalid = Error { in_every_send, ..Error::invalid("no") };
+        shell.cluster.set(0..9, GatewayBehaviour::Refusing(invalid));
+        shell.run(&again, exit).await;
+    }
+}
+
+#[tokio::test]
 async fn a_forgotten_outcome_is_found_in_the_stream() {
     for (has_run, exit) in [(true, 0), (false, 1)] {
         let shell = Shell::open().await;

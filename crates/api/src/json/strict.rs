@@ -47,7 +47,8 @@ pub(super) fn parse<'de, T: Deserialize<'de>>(body: &'de [u8]) -> Result<T, Erro
     // A later release may know more fields than this one.
     let in_every_send = error.is_data()
         && field.is_some_and(|field| CONTENT.contains(&&*field.to_string()))
-        && !error.to_string().starts_with("unknown ");
+        && !error.to_string().starts_with("unknown ")
+        && !message.contains(".settled_below: ");
     let message = String::from_iter(message.chars().take(MESSAGE_CHARS));
     Err(Error { in_every_send, ..Error::invalid(message) })
 }

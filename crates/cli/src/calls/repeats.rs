@@ -58,7 +58,7 @@ impl Origin {
     }
 
     /// An id that an earlier command made is that of a request whose outcome is unknown, and no
-    /// failure to settle it says otherwise.
+    /// failure to settle it says otherwise, unless it is invalid in every send.
     pub(super) async fn send(self, client: &Client, call: Call) -> Result<CallResponse, Error> {
         let (given, is_plain) = match &call {
             Call::Write { idempotency_key, .. } => (idempotency_key.as_ref(), true),
@@ -88,6 +88,9 @@ impl Origin {
                     Err(_) => Err(forgotten),
                 }
                 .map(|reply| query::response(client, reply))
+            }
+            Err(cause) if cause.in_every_send && cause.code == Code::Invalid => {
+                return Err(cause.into());
             }
             answer => answer,
         };

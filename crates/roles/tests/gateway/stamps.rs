@@ -136,6 +136,27 @@ fn a_request_is_invalid_in_every_send_only_if_its_stamp_is_of_this_log() {
 }
 
 #[test]
+fn a_resend_that_calls_itself_settled_is_invalid_only_in_that_send() {
+    let mut gateway = TestGateway::new(cluster(3, 1, 1));
+    hear(&mut gateway, 1, stamp(10, 7), RegionHealth::Open);
+    let mut call = with(stamp(1, 1), write("a", 1, Ack::Global));
+    call.idempotency_key_mut().unwrap().settled_below = u64::MAX;
+    gateway.call(call);
+    let error = gateway.result().unwrap().unwrap_err();
+    assert_eq!((error.code, error.in_every_send), (Code::Invalid, false));
+}
+
+#[test]
+fn an_empty_log_calls_no_request_with_no_stamp_invalid_in_every_send() {
+    let mut gateway = TestGateway::new(cluster(1, 1, 1));
+    for position in [0, 5] {
+        gateway.hear_hub(progress(1 + position, position), metadata(Some(1)));
+        gateway.call(write("", 1, Ack::Global));
+        assert_eq!(gateway.result().unwrap().unwrap_err().in_every_send, position > 0);
+    }
+}
+
+#[test]
 fn too_old_never_says_to_look_in_the_stream_from_before_an_import() {
     let mut gateway = TestGateway::new(cluster(1, 1, 1));
     let imported = CertifierProgress { is_imported: true, ..progress(2, 5) };
