@@ -17,7 +17,7 @@ A brief leap is overwritten a second after it ends. Going by the log's time woul
 `test_a_lone_node_whose_date_is_set_back_takes_no_expired_token` and `test_nor_does_one_that_is_started_with_its_date_behind`, in `testing/interop/test_privacy.py`.
 
 ## Cost
-A lone node that started or stopped with its date ahead ends tokens early by that much, even after the date is corrected, until that file is deleted and it is restarted. Its refusal says so. Every secured node writes 21 bytes a second, with no sync.
+A lone node that started or stopped with its date ahead ends tokens early by that much, even after the date is corrected, until that file is deleted and it is restarted. Its refusal says so. Every secured node writes a few bytes a second, with a checksum and no sync.
 
 ## What no node can know
 A lone node that stops at noon, and starts a day later with its date at noon, has the disk and the clocks of one that restarted at once. The second must take a token that lasts until one o'clock, so the first does too. No fix exists for that, as a second reading has confirmed.
