@@ -7,11 +7,13 @@ import os
 import shutil
 import signal
 import threading
-from contextlib import contextmanager
+from contextlib import ExitStack, contextmanager
+from pathlib import Path
 
 from harness import BINARY, PATIENCE, Cluster, Process, eventually
 from servers import Proxy
 from test_backup import KEYS, call, meridian, refusal
+from test_postgres import Small
 
 PULL = "/admin/archive/pull"
 
@@ -215,4 +217,22 @@ def test_a_restore_does_not_succeed_while_a_region_takes_the_log_for_empty(tmp_p
             call(new, "read", entities=KEYS, latest=True, timeout_ms=60_000)
             assert "west has not heard" in refusal(*words)
         eventually("the demo is healthy", new.is_healthy)
+        assert "error" not in meridian(*words)
+
+
+def test_nor_while_one_gateway_does(tmp_path: Path) -> None:
+    with Cluster.alone(tmp_path / "old") as old:
+        fill(old)
+        old.run("backup", "--to", tmp_path / "backup")
+    with ExitStack() as stack:
+        new = Small(tmp_path / "new", stack, "")
+        spare = new.add("spare", roles=["gateway"])
+        new.describe(["main", "spare"])
+        for node in new.main, spare:
+            stack.enter_context(node)
+        new.run("init", "--found")
+        spare.kill()
+        words = "restore", "--from", tmp_path / "backup", "--cluster", new.file
+        assert "the gateway on spare" in refusal(*words)
+        spare.start()
         assert "error" not in meridian(*words)

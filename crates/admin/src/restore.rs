@@ -79,7 +79,7 @@ pub async fn restore(
         }
     };
     until_built(cluster, restore, stage, progress).await?;
-    until_every_region_knows(cluster).await?;
+    until_every_gateway_knows(cluster).await?;
     ensure!(
         earlier.is_none() || !has_writes_after(cluster, restore.at).await?,
         "this cluster is not empty: it was restored through position {} before, and has taken \
@@ -136,18 +136,20 @@ async fn until_built(
     }
 }
 
-/// A region that takes the log for empty would ack a resend from before the restore as a new write.
-async fn until_every_region_knows(cluster: &Arc<Cluster>) -> Result<()> {
-    for region in cluster.regions() {
+/// A gateway that takes the log for empty would run a resend from before the restore as a new request.
+async fn until_every_gateway_knows(cluster: &Arc<Cluster>) -> Result<()> {
+    for peer in cluster.regions().flat_map(|region| cluster.gateways(region)) {
+        let node = cluster.host(peer).map_or("", |node| &cluster.nodes()[node].name);
         let knows = |polled: &ClusterStatus| {
-            let mut roles = polled.roles().filter(|(peer, _)| peer.region() == region);
+            let mut roles = polled.roles().filter(|(role, _)| *role == peer);
             roles.any(|(_, status)| matches!(status, Status::Gateway(it) if it.restore.is_some()))
         };
         wait_for(cluster, OPEN_TIMEOUT, knows).await.with_context(|| {
             format!(
-                "the data is restored, but {} has not heard of that, and would run old requests \
-                 again. Send it no writes until it has rejoined, and then run this again",
-                cluster.region_name(region)
+                "the data is restored, but {} has not heard of that at the gateway on {node}, which \
+                 would run old requests again. Send it no writes until it is back, or has been \
+                 removed, and then run this again",
+                cluster.region_name(peer.region())
             )
         })?;
     }
