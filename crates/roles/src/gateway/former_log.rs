@@ -88,12 +88,9 @@ impl Gateway {
         match self.view.former_log.get() {
             Some(log) if ids.any(|id| log.may_have_run(id)) => Err(may_have_run()),
             Some(_) => Ok(false),
-            // A write with a regional ack comes this far before any hub has said how the log began,
-            // or while one that is starting has yet to reach the restore.
+            // A write with a regional ack comes this far before any hub has said how the log began.
             None => {
-                let may_be_behind = !self.view.has_progress()
-                    || (self.view.is_imported().is_none() && self.view.require_snapshot().is_err());
-                Ok(self.lacks_former_log() || (may_be_behind && ids.next().is_some()))
+                Ok(self.lacks_former_log() || (!self.view.has_progress() && ids.next().is_some()))
             }
         }
     }
