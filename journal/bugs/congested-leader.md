@@ -54,7 +54,7 @@ On processes of a1d8b806, at a load of 200, the longest waits in six rounds were
 
 ## What is left
 
-The bound is 3.6 s, so there is next to no margin. Four of the slowest seeds were traced, and show two causes:
+The bound is 3.6 s, so that left next to no margin. Four of the slowest seeds were traced, and show two causes:
 
 - **Word of the leader's fall is queued on every link.** In seed 207 it stepped down at 7.7 s, and the others followed its heartbeats until 9.5 s.
 - **It hands over to a neighbour behind the same links,** which has yet to notice an obstacle. The others vote for that one, and allow it a swollen round trip. Obstacles come and go several times a second there, and their timeouts grow with the round trip.
@@ -83,14 +83,15 @@ Not tried: a voter gives up on a leader whose appends have waited a second at it
 A neighbour of the fallen leader stands at 7.2 s, behind the same links. Its request reaches five healthy voters at different times, from 7.2 s to about 9.3 s.
 Each then grants no pre-vote for its longest round trip, which the queue has swollen to as much as 2 s. So no quorum is free until 11.0 s, and a region has no verdict for 5.1 s.
 
-In [a patch](../three-limits.patch), [not applied yet](../loosened-tests.md#three-limits-of-time), a voter whose own quorum is sound waits only twice that quorum's round trip, and a failure timeout.
-Seed 122 then takes 1.3 s. In seeds 0 to 209, with the links narrowed for 7 s in place of 12, the median was 0.9 s and the three worst 2.6, 2.2 and 2.1.
-That is too few to show a change in a miss of one in 800. The worst of them, 183, has the first cause above, which the patch leaves. Having a stalled leader name no neighbour as well changed none of the worst of 60 seeds.
+Now a voter whose own quorum is sound waits only twice that quorum's round trip, and a failure timeout. A follower may never have heard its neighbours' states, so such members count as sound.
 
-Its unit test then showed that a follower may never have heard its neighbours' states, and so found no quorum sound. The patch now counts such members. The figures above are from before that.
+Seed 122 then takes 1.3 s. In seeds 0 to 381 the three worst took 2.6, 2.3 and 2.1 s. **That is too few to show a change in a miss of one in 800,** so the evidence is the trace and the unit test.
+The worst of them, 183, has the first cause above, which is left. It has not been seen to pass the bound. Having a stalled leader name no neighbour as well changed none of the worst of 60 seeds.
+
+The cost is that a candidate which is much further away than its voters' own quorum may be deposed as it wins.
 
 ## Tests
 
 `a_leader_does_not_stop_for_a_successor_behind_a_congested_link`, in `crates/replication/tests/replicas/placement.rs`, failed first.
 `a_congested_region_that_leads_holds_up_no_other`, in `testing/sim/src/progress/congestion.rs`, runs 180 seeds and names any that miss the bound.
-Since [a later redraw](late-notice-commits.md#cost), seed 122 misses it, and is expected to fail in a test of its own.
+`voters_with_a_quorum_of_their_own_do_not_wait_for_a_congested_candidate`, in `crates/replication/tests/replicas/rivals.rs`, has seed 122's cause.

@@ -243,7 +243,12 @@ impl RaftGroup {
     /// Whether a member could have a nearer quorum than this replica's. Quorums overlap, so it would
     /// be at most twice as far away as that. One behind a congested link reports what is seconds old.
     fn is_near(&self, member: &MemberState) -> bool {
-        member.round_trip <= Some(2 * self.round_trip + FAILURE_TIMEOUT)
+        member.round_trip <= Some(self.near_round_trip())
+    }
+
+    /// The furthest that a member can be and still be [near](Self::is_near).
+    pub(super) fn near_round_trip(&self) -> Duration {
+        2 * self.round_trip + FAILURE_TIMEOUT
     }
 
     fn is_optional(&self, advantage: Advantage, to: usize) -> bool {

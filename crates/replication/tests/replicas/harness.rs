@@ -38,7 +38,7 @@ pub(crate) struct TestReplica {
     /// It does nothing in this step, though its clock goes on.
     pub is_frozen: bool,
     syncing: Option<(SyncId, Instant)>,
-    now: Instant,
+    pub now: Instant,
 }
 
 #[derive(Clone)]

@@ -122,3 +122,24 @@ fn the_late_heartbeats_of_a_leader_that_has_resigned_hold_up_no_pre_vote() {
         assert_eq!(rig.sent.iter().any(|it| (it.from, it.to, it.kind) == answer), has_resigned);
     }
 }
+
+/// The votes are queued on their way back, for longer than the test lasts.
+#[test]
+fn voters_with_a_quorum_of_their_own_do_not_wait_for_a_congested_candidate() {
+    let mut rig = GroupHarness::led_by_the_first(MERGER);
+    rig.measure_links(|from, to| match (from / 3, to / 3) {
+        (here, there) if here == there => Some(1),
+        (0, _) | (_, 0) => Some(1_000),
+        _ => Some(20),
+    });
+    let (term, healthy) = (rig.replicas[0].group.term(), Vec::from_iter(3..MERGER));
+    rig.only_candidate = 1;
+    rig.loses = |sent| sent.to == 1 && sent.kind == Some(MessageType::MsgRequestVoteResponse);
+    assert!(rig.reaches(&Vec::from_iter(1..MERGER), |rig| rig.replicas[3].group.term() > term));
+
+    let voted = rig.replicas[3].now;
+    rig.only_candidate = MERGER;
+    assert!(rig.reaches(&healthy, |rig| healthy.iter().any(|it| rig.leads(*it))));
+    let waited = rig.replicas[3].now - voted;
+    assert!(waited.as_millis() < 1_500, "they had no leader for {waited:?}");
+}

@@ -15,8 +15,6 @@ use crate::load::{SteadyLoad, TIMEOUT, set_serial, shipment};
 const PER_S: u32 = 100;
 const VALUE_BYTES: usize = 2_000;
 const NARROWED_FOR: Duration = Duration::from_secs(12);
-/// The one seed that misses the bound. It is held to twice that, and has a test of its own.
-const SLOW_ELECTION: u64 = 122;
 
 /// Offers transactions while `is_on`, and notes when each verdict comes.
 async fn offer(
@@ -94,14 +92,13 @@ fn others_go_on(seed: u64, congested: Region, bytes_per_s: u32) -> bool {
     verdict.get()
 }
 
-/// The seeds that miss it, with the leader's region congested.
-fn misses_of_the_bound(seeds: std::ops::Range<u64>) -> Vec<u64> {
-    let widths = [60_000, 100_000, 140_000, 180_000];
-    let runs = seeds.clone().map(|seed| (seed, widths[seed as usize % widths.len()]));
+/// Those of twelve seeds from this one that miss it, with the leader's region congested.
+fn misses_of_the_bound(first: u64) -> Vec<u64> {
+    let runs = (first..).zip([60_000, 100_000, 140_000, 180_000].repeat(3));
     std::thread::scope(|scope| {
         let run = |(seed, width)| scope.spawn(move || others_go_on(seed, CENTRAL, width));
         let runs = Vec::from_iter(runs.map(run));
-        let results = seeds.zip(runs.into_iter().map(|it| it.join().unwrap()));
+        let results = (first..).zip(runs.into_iter().map(|it| it.join().unwrap()));
         results.filter(|(_, is_in_time)| !is_in_time).map(|(seed, _)| seed).collect()
     })
 }
@@ -109,15 +106,8 @@ fn misses_of_the_bound(seeds: std::ops::Range<u64>) -> Vec<u64> {
 /// A leader that stays in office while its commits trickle on misses the bound at every width.
 #[test]
 fn a_congested_region_that_leads_holds_up_no_other() {
-    let misses = (0..180).step_by(12).flat_map(|first| misses_of_the_bound(first..first + 12));
-    let seeds = Vec::from_iter(misses.filter(|seed| *seed != SLOW_ELECTION));
-    assert!(seeds.is_empty(), "another region was held up, in seeds {seeds:?}");
-}
-
-// Known issue: congested-leader.
-#[test]
-#[should_panic(expected = "another region was held up")]
-fn a_congested_leader_is_replaced_in_time_in_its_slowest_seed() {
-    let misses = misses_of_the_bound(SLOW_ELECTION..SLOW_ELECTION + 1);
-    assert!(misses.is_empty(), "another region was held up");
+    for first in (0..180).step_by(12) {
+        let seeds = misses_of_the_bound(first);
+        assert!(seeds.is_empty(), "another region was held up, in seeds {seeds:?}");
+    }
 }
