@@ -4,18 +4,13 @@ A review of 0.2.0 listed the tests that had been made easier to pass. This is a 
 
 ## Three limits of time
 
-All three have been traced, and **all three are still loosened.** Each has its old limit in a test that is expected to fail, and a row in [the known issues](../docs/known-issues.md).
-[A patch](three-limits.patch), which is **not applied,** has a fix for each, puts the limits back and deletes the looser twins.
+Each has its old limit back, and its looser twin is deleted.
 
-| test | cause | its seed, before and with the fix |
-|---|---|---|
-| `a_congested_region_that_leads…` | [Voters wait for a congested candidate, one after another.](bugs/congested-leader.md#seed-122-pledges-that-follow-one-another) | 5.1 s; 1.3 s |
-| `a_rejoin_ends_under_regional_writes…` | [A cut's excuse outlives its backlog.](bugs/first-verdict-after-a-rejoin.md#cause) | 3.8 s; 1.0 s |
-| `a_burst_keeps_the_stores_busy…` | [The gateways' queues need all of the 3 s to drain.](bugs/commits-collapse.md#the-queue-that-a-long-burst-leaves) | 255 ms; 208 ms |
-
-With the whole patch, the simulator's `seeds`, `overload`, `failover`, `flood` and `rejoin` passed, as did `grey` without its 500 distant seeds, and 87 of 88 stories of progress.
-**`and_serves_most_of_it_throughout_a_burst` failed,** which is why it is not applied. The congested leader's 180 seeds were run only in a shorter form. Its rule for elections was then widened, and has not been simulated since.
-The gateway's and the replicas' tests pass. So do two of its unit tests, and the rejoin's has not been run.
+| test | cause | its seed, before and with the fix | other seeds that miss, before and with it |
+|---|---|---|---|
+| `a_congested_region_that_leads…` | [Voters waited for a congested candidate, one after another.](bugs/congested-leader.md#seed-122-pledges-that-follow-one-another) | 5.1 s; 1.3 s | about 1 in 800; none of 381 |
+| `a_rejoin_ends_under_regional_writes…` | [A cut's excuse outlived its backlog.](bugs/first-verdict-after-a-rejoin.md#cause) | 3.8 s; 1.0 s | 3 of 15; 3 of 47, for [another cause](bugs/first-verdict-after-a-rejoin.md#what-is-left) |
+| `a_burst_keeps_the_stores_busy…` | [The gateways' queues needed all of the 3 s to drain.](bugs/commits-collapse.md#the-queue-that-a-long-burst-leaves) | 255 ms; 208 ms | 2 of 5; none of 5 |
 
 ## The others
 

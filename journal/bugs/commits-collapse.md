@@ -161,12 +161,23 @@ Plain writes are served at over 70% through a burst as a whole, but unevenly: tw
 In the simulator, a burst of transactions in a flood of plain writes gets about 40% of the capacity in its worst 3 s; it was 19%. At six times capacity it gets about half.
 
 ## The queue that a long burst leaves
-`waits_are_normal_soon_after_a_long_burst` misses by 5 ms because it has no margin by design. A caller with nothing queued is never refused at once, so lone callers keep each gateway's queue at its full 0.8 s.
-After the burst that drains by the spare 30% of the capacity, which takes 2.7 s, and the stores have 0.1 s of work queued too. The longest wait falls steadily from 988 ms, and is 255 at the limit of 3 s.
+`a_burst_keeps_the_stores_busy…` missed its limit by 5 ms, because it had no margin by design. A caller with nothing queued is never refused at once, so lone callers kept each gateway's queue at its full 0.8 s.
+After the burst that drains by the spare 30% of the capacity, which takes 2.7 s, and the stores have 0.1 s of work queued too.
 
-In [a patch](../three-limits.patch), **not applied,** a call waits only 0.5 s once a flood has lasted 2 s. The longest wait afterwards is then 208 ms, and as much is served, in the one seed that was run.
-But that change alone makes `and_serves_most_of_it_throughout_a_burst` fail: 1,437 of the third second's transactions commit, and about 2,000 of each later one's.
-That is the second in which the wait falls by 0.3 s, and the test counts commits by when they began. Shortening the wait gradually was not tried.
+Now a plain write waits only 0.5 s once a flood has lasted 2 s. As much is served. The cost is that such a write is refused 0.3 s sooner.
+
+| the longest wait 3 s after the burst, in ms; the limit is 250 | seed 1 | 2 | 3 | 4 | 5 | 6 |
+|---|---|---|---|---|---|---|
+| 0.8 s | **255** | **386** | 202 | **259** | 216 | 220 |
+| 0.5 s | 208 | 211 | 205 | 209 | 210 | 205 |
+
+The same test holds transactions' p90 to 250 ms, and that has no margin either: in seeds 2 to 6 it was 230 to 248 before, and 239 to 251 now.
+
+**Transactions and reads keep the longer wait.** Shortening theirs made `and_serves_most_of_it_throughout_a_burst` fail. It counts commits by when they began, so whatever the wait falls by is missing from those seconds, and it has only two points to spare.
+Doing it gradually only spreads that: on two seeds the worst 3 s had 72% with no change, 71% if the wait fell by 30 ms a second, and 68 and 70% at 50.
+
+`the_queue_that_a_long_flood_leaves_is_gone_in_two_seconds`, in `crates/flow/tests/retries.rs`, has the cause.
+What is left is in `one_shared_core_serves_four_fifths_of_its_capacity_throughout_a_burst`, in `bursts.rs`, which is expected to fail.
 
 ## Test
 - `a_longer_round_trip_is_not_taken_for_overload_though_writers_keep_a_queue` and `writes_that_wait_for_index_credit_too_are_normal_soon_after_a_flood`, in `crates/roles/tests/gateway/`.

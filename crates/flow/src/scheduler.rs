@@ -155,7 +155,7 @@ impl Scheduler {
             return Err(self.turn_away(now, &caller, line));
         }
         self.enqueue_unrefused(now, (id, caller), claim);
-        let patience = self.lines.get_mut(line).queue.patience(now);
+        let patience = self.lines.get_mut(line).queue.patience(now, line.0);
         Ok(now + if is_light { patience.min(timeout / 3) } else { timeout / 2 })
     }
 

@@ -18,6 +18,9 @@ use crate::{Class, ROUND, Resource, smooth};
 /// CoDel, a queue that does not drain gains nothing by being long.
 const LONGEST_WAIT: Duration = Duration::from_millis(1_600);
 const STANDING_WAIT: Duration = Duration::from_millis(800);
+/// And a plain write in a sustained flood. Callers who each have one call are never refused at once, so they
+/// leave this much work behind, and writes drain only by the capacity that the other classes spare.
+const SUSTAINED_WAIT: Duration = Duration::from_millis(500);
 /// The work that a queue keeps while it is shedding.
 const SHORTEST_WAIT: Duration = Duration::from_millis(250);
 /// A queue stops shedding when it has refused nothing for this long.
@@ -143,8 +146,14 @@ impl WaitQueue {
     }
 
     /// How long a light call that has just joined may wait.
-    pub(crate) fn patience(&self, now: Instant) -> Duration {
-        if self.is_new(now) { LONGEST_WAIT } else { STANDING_WAIT }
+    pub(crate) fn patience(&self, now: Instant, class: Class) -> Duration {
+        if self.is_new(now) {
+            LONGEST_WAIT
+        } else if class == Class::Write && self.is_flood_sustained(now) {
+            SUSTAINED_WAIT
+        } else {
+            STANDING_WAIT
+        }
     }
 
     pub(crate) fn push(&mut self, now: Instant, caller: &Caller, id: u64, amount: f64) {
@@ -165,7 +174,7 @@ impl WaitQueue {
         let Some(own) = self.calls.get(&caller.tenant) else { return SHORTEST_WAIT };
         // New callers keep up a sustained flood, so retries are booked at a third of the rate, and late.
         // Or they would keep the queue standing for a whole timeout after it.
-        let is_sustained = now - self.was_empty >= SUSTAINED_AFTER;
+        let is_sustained = self.is_flood_sustained(now);
         let each = self.time_per_call() * if is_sustained { 3 } else { 1 };
         let booked_until = self.booked_until.entry(caller.tenant.clone()).or_default();
         let ahead = (each * own.len() as u32).max(*booked_until - now).max(SHORTEST_WAIT) + each;
@@ -174,6 +183,10 @@ impl WaitQueue {
         let later = (ahead - least).as_secs_f64() % (LONGEST_HINT - least).as_secs_f64();
         *booked_until = now + least + durations::seconds(later);
         SHORTEST_WAIT.max(*booked_until - now)
+    }
+
+    fn is_flood_sustained(&self, now: Instant) -> bool {
+        now < self.sheds_until && now - self.was_empty >= SUSTAINED_AFTER
     }
 
     /// For one tenant, if at least one call passes in a round.

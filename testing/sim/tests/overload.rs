@@ -1,7 +1,6 @@
 //! Promise 21: a load that the stores can hold is never refused, and one that they cannot is shared
 //! fairly, behind the transactions.
 
-use std::sync::LazyLock;
 use std::time::Duration;
 
 use meridian_model::{Lane, Region};
@@ -91,20 +90,10 @@ fn one_slow_index_holds_up_no_text() {
     assert!(result.refused == 0 && result.acked.iter().sum::<f64>() > 0.75);
 }
 
-static LONG_BURST: LazyLock<OverloadResult> = LazyLock::new(|| run(even(0.7), even(2.0), 20, None));
-
-// Known issue: commits-collapse.
-#[test]
-#[should_panic(expected = "waits are not normal")]
-fn waits_are_normal_soon_after_a_long_burst() {
-    assert!(LONG_BURST.longest_afterwards < NORMAL, "waits are not normal");
-}
-
 #[test]
 fn a_burst_keeps_the_stores_busy_and_is_shared_evenly_behind_the_transactions() {
-    let result = &*LONG_BURST;
-    assert!(result.acked.iter().all(|share| *share > 0.3));
-    assert!(result.longest_afterwards < NORMAL * 21 / 20, "the known issue has grown");
+    let result = run(even(0.7), even(2.0), 20, None);
+    assert!(result.acked.iter().all(|share| *share > 0.3) && result.longest_afterwards < NORMAL);
     // The slowest are those of the first second, before the gateways have learned of the queue.
     let [p90, p99] = [90, 99].map(|percent| percentile(&result.latencies, percent));
     assert!(p90 < NORMAL && p99 < 3 * NORMAL);

@@ -90,16 +90,17 @@ async fn offer(
 
 /// In any three of these seconds, enough transactions began and committed for 70% of the capacity.
 fn assert_served(seconds: &[Vec<Duration>], capacity: u32) {
+    assert!(least_served_percent(seconds, capacity) >= 70, "commits collapsed");
+}
+
+/// Of the capacity, in any three of these seconds, rounded down.
+fn least_served_percent(seconds: &[Vec<Duration>], capacity: u32) -> usize {
     let commits = |it: &Vec<Duration>| it.iter().filter(|it| **it < Duration::MAX).count();
     let commits = Vec::from_iter(seconds.iter().map(commits));
     let worst = commits.windows(3).map(|it| it.iter().sum::<usize>()).min().unwrap();
-    println!(
-        "the worst 3 s had {}% of the capacity: {commits:?}",
-        100 * worst / 3 / capacity as usize
-    );
-    let least = 3 * capacity as usize * 7 / 10;
-    let is_served = commits.windows(3).all(|it| it.iter().sum::<usize>() >= least);
-    assert!(is_served, "commits collapsed: {commits:?}");
+    let percent = 100 * worst / 3 / capacity as usize;
+    println!("the worst 3 s had {percent}% of the capacity: {commits:?}");
+    percent
 }
 
 #[test]
@@ -211,6 +212,17 @@ fn and_serves_most_of_it_throughout_a_burst() {
     tell(1, SimPlan::demo(), async |sim| {
         let seconds = offer_on_one_core(sim, &[(0.5, 2), (3.0, 12)]).await;
         assert_served(&seconds[2..], CORES_CAPACITY);
+    });
+}
+
+// Known issue: commits-collapse.
+#[test]
+#[should_panic(expected = "the aim is 80%")]
+fn one_shared_core_serves_four_fifths_of_its_capacity_throughout_a_burst() {
+    tell(1, SimPlan::demo(), async |sim| {
+        let seconds = offer_on_one_core(sim, &[(0.5, 2), (3.0, 8)]).await;
+        let served = least_served_percent(&seconds[2..], CORES_CAPACITY);
+        assert!(served >= 80, "{served}% was served, and the aim is 80%");
     });
 }
 
