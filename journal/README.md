@@ -196,7 +196,9 @@ Triples are east / central / west, in ms. The least that physics allows a commit
 - [audit](audit.md): the promises, checked from outside.
 - [drill](drill.md): operator's commands against faults, on real processes.
 - [open-leads](open-leads.md): suspected bugs that have not been tried.
-- [last-check](last-check.md): the latest independent check.
+- [leads-settled](leads-settled.md): the verdict on each lead and caveat that was followed.
+- [last-check](last-check.md): the independent check of 0.2.0.
+- [check-of-8719f2d3](check-of-8719f2d3.md): the latest independent check.
 - [checks-from-outside](checks-from-outside.md): what each independent check ran and found, up to 953ad49e.
 
 ## Bugs

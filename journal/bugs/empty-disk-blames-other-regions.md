@@ -1,7 +1,7 @@
 # `status` blamed the other regions for an empty disk
 
 ## Who found it
-A test of power loss on real processes, in three runs of three. It does not happen with 0.2.0.
+A test of power loss on real processes, in five runs of seven. One run of 0.2.0 did not show it.
 
 ## How it showed
 A region restarted whole with one empty disk, and waited, as it must. `status` said to bring back the other regions, which were all up, and did not mention the missing replica.
