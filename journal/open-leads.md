@@ -3,6 +3,7 @@
 Independent tests of the fixes left these. Each comes from reading the code, unless it says that it was seen. [The drill](drill.md#leads) has more.
 
 ## These could lose data or give a wrong answer
+- A gateway that restarts in a restored cluster, and hears only a hub that has yet to reach the restore, takes the log for empty once that hub has stood still for a second or is cut off. It may then run a `regional` resend with no stamp.
 
 ## These could stop progress
 

@@ -213,6 +213,25 @@ fn a_restored_clusters_gateway_goes_by_edition_1_only_once_the_hubs_confirm_it()
 }
 
 #[test]
+fn an_id_with_no_stamp_waits_while_a_hub_that_is_starting_shows_an_empty_log() {
+    let mut gateway = TestGateway::new(cluster(1, 1, 1));
+    let id = RequestId { client: "depot".into(), sequence: 1 };
+    let (entity, changes) = ("a".into(), [("n", None)].into_iter().collect());
+    let idempotency_key = Some(IdempotencyKey::new(id, 0));
+    gateway.call(Call::Write { idempotency_key, entity, changes, ack: Ack::Regional });
+    for (fold, health) in [(1, RegionHealth::Starting), (2, RegionHealth::Open)] {
+        gateway.hear_hub(progress(fold, 0), RegionMetadata { health, ..metadata(Some(1)) });
+        let mut sent = Vec::new();
+        for _ in 0..3 {
+            gateway.wait(100);
+            sent.extend(gateway.tick().all.into_iter().map(|(_, message)| message));
+        }
+        let is_sent = sent.iter().any(|it| matches!(it, Message::Append { .. }));
+        assert_eq!(is_sent, health == RegionHealth::Open, "{health:?}");
+    }
+}
+
+#[test]
 fn an_id_with_no_stamp_waits_for_a_restores_former_log_however_often_that_is_lost() {
     let mut gateway = TestGateway::new(cluster(1, 1, 1));
     let id = RequestId { client: "depot".into(), sequence: 1 };
