@@ -120,3 +120,50 @@ pub(crate) fn with_result(wanted: SearchRead, reply: Reply) -> SearchRead {
     };
     SearchRead { position, hits, ..wanted }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::clients::transact;
+    use crate::load::set_serial;
+
+    /// Every 20 ms another container takes the last one's place on the truck, with no search.
+    async fn swap_containers(sim: Sim, end: Duration) {
+        let gateway = sim.plan.cluster.gateways(Region(0))[0];
+        for nth in (1..).take_while(|_| sim.now() < end) {
+            let container = |nth: u32| WriteTarget::Key(format!("container/{nth}").into());
+            let boards = set(container(nth), "truck", Some("truck/1".into()));
+            let receipt = set_serial(format!("receipt/{nth}").into(), nth.into());
+            let writes = vec![set(container(nth - 1), "truck", None), boards, receipt];
+            sim.fire(gateway, transact(None, Vec::new(), writes), limits::DEFAULT_TIMEOUT);
+            sim.sleep(Duration::from_millis(20)).await;
+        }
+    }
+
+    // Known issue: starved-transactions.
+    #[test]
+    #[should_panic(expected = "the writers starved the search")]
+    fn a_search_whose_hits_keep_changing_commits_once_in_two_seconds() {
+        let commits = crate::measure(1, with_indexes(SimPlan::demo()), async |sim| {
+            sim.world().await_within("the load to end", CONVERGENCE);
+            sim.sleep(Duration::from_secs(3)).await;
+            let (end, mut commits) = (sim.now() + Duration::from_secs(9), 0);
+            let writers = sim.spawn(swap_containers(sim.clone(), end));
+            sim.sleep(Duration::from_secs(1)).await;
+            let gateway = sim.plan.cluster.gateways(Region(2))[0];
+            let mut caller = Boarder { sim: sim.clone(), number: 0, gateway, bookmark: None };
+            for nth in (1 << 20..).take_while(|_| sim.now() < end) {
+                let searches = vec![caller.search().await];
+                let writes = vec![set_serial("manifest/1".into(), nth)];
+                let transaction = Transaction { searches, writes, ..Default::default() };
+                let reply =
+                    caller.call(Call::Transact { idempotency_key: None, transaction }).await;
+                commits += u32::from(matches!(reply, Reply::Transact(it) if it.is_committed()));
+            }
+            sim.join(&[writers]).await;
+            commits
+        });
+        let commits = commits.unwrap();
+        assert!(commits >= 4, "the writers starved the search: {commits} commits");
+    }
+}

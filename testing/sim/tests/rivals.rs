@@ -124,11 +124,35 @@ fn readers_who_never_write_do_not_crowd_others_out_of_a_chain() {
     assert_run_shares(0.1, 1, Rivals { stream, ..setup([Claim::HolderInChain; 3], None) });
 }
 
-// Known issue: starved-transactions.
+/// The last region's callers only read what the others take turns to write. Each side must go on.
+fn assert_turns_leave_gaps(writers: Claim, readers: Claim) {
+    for seed in 1..=3 {
+        let commits = rivals(seed, setup([writers, writers, readers], None)).unwrap();
+        println!("{writers:?}, {readers:?}: {commits:?}");
+        assert!(commits[2] >= 8, "those who only read starved: {commits:?}");
+        assert!(
+            commits[..2].iter().all(|it| *it >= 60),
+            "the gaps starved the writers: {commits:?}"
+        );
+    }
+}
+
 #[test]
-#[should_panic(expected = "those who read both starved")]
 fn callers_who_read_two_contended_attributes_commit_once_in_two_seconds() {
-    let commits =
-        rivals(1, setup([Claim::OneDoor, Claim::OneDoor, Claim::OnlookerOfWhole], None)).unwrap();
-    assert!(commits[2] >= 8, "those who read both starved: {commits:?}");
+    assert_turns_leave_gaps(Claim::OneDoor, Claim::OnlookerOfWhole);
+}
+
+#[test]
+fn callers_who_only_read_a_contended_attribute_commit_once_in_two_seconds() {
+    assert_turns_leave_gaps(Claim::Holder, Claim::Onlooker);
+}
+
+#[test]
+fn callers_who_only_read_a_contended_entity_commit_once_in_two_seconds() {
+    assert_turns_leave_gaps(Claim::NewAttribute, Claim::OnlookerOfWhole);
+}
+
+#[test]
+fn callers_who_only_read_a_chained_attribute_commit_once_in_two_seconds() {
+    assert_turns_leave_gaps(Claim::HolderInChain, Claim::Onlooker);
 }

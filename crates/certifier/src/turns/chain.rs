@@ -167,7 +167,7 @@ impl Chain {
             links.pending.contains_key(&field.attribute) && links.undecided.len() < MAX_QUEUED;
         if let Some(turn) = links.turn {
             let has_more = can_go_on && !self.readers.is_empty();
-            if has_more && (now - links.began < VISIT || !queue.is_wanted_after(Some(turn))) {
+            if has_more && (now - links.began < VISIT || !queue.is_wanted_after(now, Some(turn))) {
                 *turn_use = TurnUse::Continues(turn);
             } else {
                 (*turn_use, self.spent_turn) = (TurnUse::Ends(turn), links.turn.take());
@@ -195,7 +195,7 @@ impl Chain {
     ) -> Instant {
         let mut tell = |(gateway, id): Caller, signal| signals.push((gateway, id, signal));
         let has_lapsed = self.awaited_until.take_if(|until| now >= *until).is_some();
-        let is_wanted = queue.is_wanted_after(self.spent_turn);
+        let is_wanted = queue.is_wanted_after(now, self.spent_turn);
         let links = self.links.as_ref().filter(|it| it.may_go_on(now, is_wanted));
         let needs_place = links.is_none() && !queue.has_place_after(now, self.spent_turn);
         let next = match links {

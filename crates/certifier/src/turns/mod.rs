@@ -14,7 +14,8 @@
 //! Callers who accept values that have yet to commit share a turn: see [`chain`].
 //!
 //! Blind writers take no turns. They are [paused](pause) while readers starve, or while a turn that
-//! has been beaten is tried again.
+//! has been beaten is tried again. Nor do those who read a field and write only others. While turns starve
+//! them, the queues of all the fields that they lose on *rest* together.
 //!
 //! Turns are advisory. They never change a verdict, and nothing here is saved.
 
@@ -38,7 +39,7 @@ use meridian_protocol::turns::{
 
 use self::chain::Chain;
 use self::decaying_count::DecayingCount;
-use self::pause::WritePause;
+use self::pause::{STARVED_BY_BLIND_WRITES, STARVED_BY_TURNS, WritePause};
 use self::wait_queue::{HubTime, WaitQueue};
 use crate::Certifier;
 use crate::window::MAX_ROUND_TRIP;
@@ -83,14 +84,16 @@ struct ContendedField {
     queue: WaitQueue,
     /// The last commit that had claimed a turn.
     committed: Position,
+    /// Of its blind writers, and of its turns.
     pause: WritePause,
+    rest: WritePause,
 }
 
 impl ContendedField {
     fn new(field: Field, region: Region) -> Self {
         let [conflicts, contests, commits, refusals, links] = [DecayingCount::default(); 5];
         let queue = WaitQueue::new(region);
-        let (is_hot, committed, pause) = Default::default();
+        let (is_hot, committed, pause, rest) = Default::default();
         Self {
             field,
             conflicts,
@@ -102,6 +105,7 @@ impl ContendedField {
             queue,
             committed,
             pause,
+            rest,
         }
     }
 
@@ -354,9 +358,11 @@ impl TurnScheduler {
         if *position != verdict.position {
             return;
         }
-        for of_entity in
-            conflicts[..conflicts.len().min(CONFLICTS)].chunk_by(|a, b| a.entity == b.entity)
-        {
+        let conflicts = &conflicts[..conflicts.len().min(CONFLICTS)];
+        if verdict.caller.turn_claim.is_none() {
+            self.watch_reader_without_turn(at, conflicts, *position);
+        }
+        for of_entity in conflicts.chunk_by(|a, b| a.entity == b.entity) {
             let (mut last, mut is_any_contest) = (Position::ZERO, false);
             for Conflict { entity, attribute, overtaken_at, .. } in of_entity {
                 last = last.max(*overtaken_at);
@@ -415,9 +421,38 @@ impl TurnScheduler {
     fn watch_readers(&mut self, at: HubTime, field: &Field, positions: (Position, Position)) {
         if let Some(entry) = self.fields.get_mut(&WaitQueueId::of(field))
             && positions.0 != entry.committed
-            && entry.pause.on_rejected(at, self.round_trip, positions)
+            && entry.pause.on_rejected(at, self.round_trip, positions) >= STARVED_BY_BLIND_WRITES
         {
             entry.pause_writers(at.now, self.round_trip, &mut self.pauses);
+        }
+    }
+
+    /// Callers who read a whole entity may take their turns in its own queue, so that counts too.
+    fn watch_reader_without_turn(
+        &mut self,
+        at: HubTime,
+        conflicts: &[Conflict],
+        rejected: Position,
+    ) {
+        let (mut lost_on, mut is_starving) = (BTreeSet::new(), false);
+        for Conflict { entity, attribute, overtaken_at, .. } in conflicts {
+            for name in attribute.as_deref().into_iter().chain([WHOLE_ENTITY]) {
+                let id = WaitQueueId::of(&Field::new(entity.clone(), name));
+                if let Some(entry) = self.fields.get_mut(&id)
+                    && entry.committed >= *overtaken_at
+                {
+                    let streak =
+                        entry.rest.on_rejected(at, self.round_trip, (*overtaken_at, rejected));
+                    is_starving |= streak >= STARVED_BY_TURNS;
+                    lost_on.insert(id);
+                }
+            }
+        }
+        for id in lost_on.iter().filter(|_| is_starving) {
+            let entry = self.fields.get_mut(id).expect("it was just found");
+            if let Some(length) = entry.rest.begin(at.now, self.round_trip) {
+                entry.queue.rest_until(at.now + length);
+            }
         }
     }
 

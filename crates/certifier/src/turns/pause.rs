@@ -1,7 +1,8 @@
-//! Decides when a field's blind writers must leave a gap.
+//! Decides when a field's writers must leave a gap.
 //!
 //! A read commits only if its attribute is left alone for a round trip. Plain writes, and transactions
 //! that do not read it, take no turns, so a stream of those would beat every reader for good.
+//! Turns that follow each other would likewise beat every reader that takes none.
 
 use std::time::Duration;
 
@@ -11,7 +12,9 @@ use meridian_protocol::turns::LONGEST_PAUSE;
 use super::wait_queue::HubTime;
 
 /// Readers are starving after this many rejections, each by a write that came after the one before.
-const STARVING_AFTER: u8 = 4;
+pub(super) const STARVED_BY_BLIND_WRITES: u8 = 4;
+/// A gap between turns costs commits, where blind writes are only delayed.
+pub(super) const STARVED_BY_TURNS: u8 = 8;
 /// An attempt takes a round trip and this long. Those rejections come within two attempts of each other.
 const ATTEMPT: Duration = Duration::from_millis(30);
 /// For the attempt that is on its way, one that sees the last write, and one that commits.
@@ -28,21 +31,21 @@ pub(super) struct WritePause {
 }
 
 impl WritePause {
-    /// A write that had no turn has overtaken a read. Returns whether readers are starving.
+    /// A write has overtaken a read. Returns how many rejections have now followed each other.
     pub(super) fn on_rejected(
         &mut self,
         at: HubTime,
         round_trip: Duration,
         (written, rejected): (Position, Position),
-    ) -> bool {
+    ) -> u8 {
         if at.now < self.until || self.last.is_some_and(|(last, _)| written < last) {
-            return false;
+            return 0;
         }
         let within = 2 * (round_trip + ATTEMPT);
         let is_retry = self.last.is_some_and(|(_, time)| at.logged - time <= within);
         self.streak = if is_retry { self.streak.saturating_add(1) } else { 1 };
         self.last = Some((rejected, at.logged));
-        self.streak >= STARVING_AFTER
+        self.streak
     }
 
     /// Returns its length. One is never extended: writers go together, so that each waits only once.

@@ -126,6 +126,8 @@ pub(super) struct WaitQueue {
     entering: VecDeque<Instant>,
     /// When the last refused caller was told to retry.
     booked_until: Instant,
+    /// No turn begins before then, so that those who read the field and take no turns can commit.
+    rests_until: Instant,
 }
 
 impl WaitQueue {
@@ -146,9 +148,9 @@ impl WaitQueue {
         self.has_lost && !self.queued.is_empty()
     }
 
-    /// Whether anybody is queued, but for the caller whose turn this is.
-    pub(super) fn is_wanted_after(&self, turn: Option<Position>) -> bool {
-        self.queued.iter().any(|it| Some(it.position) != turn)
+    /// Whether the field is to rest, or anybody is queued but for the caller whose turn this is.
+    pub(super) fn is_wanted_after(&self, now: Instant, turn: Option<Position>) -> bool {
+        now < self.rests_until || self.queued.iter().any(|it| Some(it.position) != turn)
     }
 
     /// The same, of this region's callers, and counting those on their way to the queue.
@@ -161,6 +163,10 @@ impl WaitQueue {
     /// Whether nothing that is known stands in the way of an attempt that read the field there.
     pub(super) fn expects_to_commit(&self, read: Position, turn: Option<Position>) -> bool {
         read >= self.written && self.queued.front().map(|front| front.position) == turn
+    }
+
+    pub(super) fn rest_until(&mut self, end: Instant) {
+        self.rests_until = end;
     }
 
     pub(super) fn on_written(&mut self, position: Position) {
@@ -266,7 +272,9 @@ impl WaitQueue {
             let count = if self.timeouts < MAX_TIMEOUTS { 1 } else { self.queued.len() };
             (0..count).for_each(|_| self.pop_front(signals));
         }
-        while let (None, Some(front)) = (self.turn, self.queued.front()) {
+        while let (None, Some(front)) = (self.turn, self.queued.front())
+            && at.now >= self.rests_until
+        {
             if front.until < at.logged + self.interval {
                 self.pop_front(signals);
             } else {
@@ -279,7 +287,8 @@ impl WaitQueue {
     }
 
     pub(super) fn wake_at(&self) -> Instant {
-        let expiry = self.turn.map(|turn| turn.since.now + self.turn_limit());
+        let next_turn = self.queued.front().map(|_| self.rests_until);
+        let expiry = self.turn.map(|turn| turn.since.now + self.turn_limit()).or(next_turn);
         let first = self.entry_queue.front();
         let grace = first.and(self.open_turn()).map(|(_, turn)| turn.since.now + GRACE);
         let deadlines = [expiry, grace, self.entry_queue.iter().map(|it| it.until).min()];
@@ -386,14 +395,19 @@ impl WaitQueue {
 
     /// In a search's queue a newcomer waits for the turn's verdict. Let in with the turn's attempt, one
     /// whose gateway is nearer would win every time. See `journal/searches-in-transactions.md`.
-    fn could_spoil(&self, TurnRequest { wait_queue, read, .. }: &TurnRequest) -> bool {
-        *read >= self.written
-            && if wait_queue.is_of_search() { self.is_worth_guarding() } else { self.is_guarded() }
+    fn could_spoil(
+        &self,
+        now: Instant,
+        TurnRequest { wait_queue, read, .. }: &TurnRequest,
+    ) -> bool {
+        let is_guarded =
+            if wait_queue.is_of_search() { self.is_worth_guarding() } else { self.is_guarded() };
+        *read >= self.written && (is_guarded || now < self.rests_until)
     }
 
     fn admit_entries(&mut self, now: Instant, signals: &mut TurnSignals) {
         for mut newcomer in std::mem::take(&mut self.entry_queue) {
-            let could_spoil = self.could_spoil(&newcomer.request);
+            let could_spoil = self.could_spoil(now, &newcomer.request);
             // Once this region's attempt has that head start, a newcomer follows it to the log. So a
             // distant region has its next caller in the queue by the time that the turn ends.
             let long_turn = self.turn.filter(|turn| turn.is_long() && !turn.is_taken);
