@@ -17,7 +17,7 @@ Each has its old limit back, and its looser twin is deleted.
 | test | verdict | why |
 |---|---|---|
 | `processes`, 11 at once for 32 | As strict in what it asserts. | No limit changed. But it no longer meets starved cores by chance, and that those explain all 15 failures was not proved. |
-| The recall in `changes/blackouts.rs` | The old test was wrong. **The successor is looser than it need be.** | A recall is unsafe while a leader outlives the blackout, and the runbook says to run it again. It still must end the move within the same time, but any number of tries will do. |
+| The recall in `changes/blackouts.rs` | The old test was wrong. As strict otherwise. | A recall is unsafe while a leader outlives the blackout. The test waits for no such leader to be left, and then allows one try, as it first did. |
 | Flow control's renamed tests | As strict in those that were compared, but for the rows below. **Not all were compared.** | Light calls beside heavy ones, the refusal after 1.6 s and the recovery of writes that wait for two resources have their old limits. The read that passed two queues now passes one, and only a write is tested through two. Tests of text permits and fixed paces went with those mechanisms. |
 | `damage::…while_it_was_down` | The old test was wrong. As strict otherwise. | An empty disk proves nothing, so the restarted replicas beside it wait. It vouches only if a log has started empty and `status` asks. |
 | `damaged_folders_are_kept_on_a_full_disk…` | The same. | It also checks that `status` asks, and that the folders are kept until then. |

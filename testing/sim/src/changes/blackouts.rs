@@ -6,8 +6,8 @@ use std::time::Duration;
 use meridian_model::api::Ack;
 use meridian_model::cluster::{Amendment, Change, ClusterFile, Stage};
 use meridian_model::{Cluster, ClusterId, Index, Lane, Peer, Region, Stripe};
-use meridian_protocol::ReplicaState;
 use meridian_protocol::status::Status;
+use meridian_protocol::{RegionHealth, ReplicaState};
 use meridian_steward::Placement;
 
 use super::{admit, recall_stranded_replica};
@@ -55,10 +55,8 @@ fn survives_a_blackout(
         if loses_a_disk {
             sim.sleep(10 * MOMENT).await;
             sim.spawn(attend(sim.clone()));
-            while !sim.world().cluster().moves().is_empty() {
-                recall_stranded_replica(sim);
-                sim.sleep(MOMENT).await;
-            }
+            sim.until(|it| it.cluster().moves().is_empty() || !has_running_leader(it)).await;
+            recall_stranded_replica(sim);
         }
         sim.until(|world| world.cluster().moves().is_empty()).await;
         let is_recalled = sim.world().coverage.get("operator: recalled a replica") > 0;
@@ -69,6 +67,18 @@ fn survives_a_blackout(
     let plan = || SimPlan::quiet(Cluster::new(file.clone()).unwrap());
     let recalls = (0..12).filter(|seed| crate::measure(*seed, plan(), story).unwrap()).count();
     assert_eq!(recalls > 0, loses_a_disk);
+}
+
+/// Whether a hub follows a leader of the merger that has finished starting. Only that excuses a recall,
+/// which would outrank that leader's next configuration.
+fn has_running_leader(world: &World) -> bool {
+    let hub = |peer| match world.status(peer) {
+        Some(Status::Hub(hub)) => Some(hub),
+        _ => None,
+    };
+    let cluster = world.cluster();
+    let mut leaders = cluster.peers().filter_map(|it| hub(hub(it)?.merger.leader?));
+    leaders.any(|it| it.health != RegionHealth::Starting)
 }
 
 #[test]
