@@ -38,3 +38,21 @@ The generator ran up to 5 s late, and 118 cold transactions failed. There was no
 
 The cause is not traced. A guess: the rejoining region's own queues do not slow its backlog, since only open regions' do, so the merge takes the cores that its writers need.
 `a_region_that_rejoins_on_busy_cores_goes_on_taking_regional_writes` does not show it. There all regions share one core, so the others' queues stand in for its own. Give west a core of its own next.
+
+## In the simulator, with a core of its own
+
+With one core for west's roles alone, the simulator shows it. West takes 100 writes a second through a cut of 12 s and after it.
+
+| each write | the core, in ns a byte | the others in the cut | acked in the worst second |
+|---|---|---|---|
+| 3 KB | 240 (a cut of 8 s); 280; 320 | idle | 96; 47; 46% |
+| 3 KB | 360, in nine seeds | idle | 1 to 49% |
+| 12 KB | 50 to 88 | idle | all, after up to 0.9 s |
+| 12 KB | 70 | 300 KB a second | 36%, in the first second |
+
+So we infer two causes. A backlog moves at no less than 1 MB a second, however busy its own region is; with the larger writes that is under their own rate, and none is refused.
+And the replay of what the others did yields to nobody. Real nodes write far more than 1 MB a second, so the second is the likelier there. No fix has been tried.
+
+Expected to fail, for the first: `a_region_that_rejoins_on_its_own_busy_core_goes_on_taking_regional_writes`, in `testing/sim/src/progress/backlogs.rs`.
+
+Under starved cores a real run also had west's stripes reach terms 42 and 50 with no node killed, and its nodes drop each other's connections as silent. That has not been followed.

@@ -13,7 +13,7 @@ use super::*;
 use crate::flood::Flood;
 use crate::load::{SteadyLoad, TIMEOUT, serial_write, shipment};
 use crate::plan::Scenario;
-use crate::world::World;
+use crate::world::{Prices, World};
 
 /// At the steady load's rate, these fill a small disk's budget in about seven seconds.
 const LARGE_WRITE: u32 = 12_000;
@@ -380,14 +380,31 @@ fn a_rejoin_ends_under_regional_writes_that_outrun_the_link() {
 /// and the merge takes the rest.
 #[test]
 fn a_region_that_rejoins_on_busy_cores_goes_on_taking_regional_writes() {
-    const CUT_S: usize = 8;
-    tell(1, SimPlan::demo(), async |sim| {
-        sim.world().share_one_core(Duration::from_micros(8), Duration::from_nanos(80));
+    rejoin_on_a_busy_core((8, 4_000), |_| true, Duration::from_nanos(80));
+}
+
+/// Only west's roles share the core, so no other region's queue slows the merge.
+// Known issue: rejoin-refuses-regional-writes.
+#[test]
+#[should_panic(expected = "the rejoin refused regional writes")]
+fn a_region_that_rejoins_on_its_own_busy_core_goes_on_taking_regional_writes() {
+    rejoin_on_a_busy_core((12, 3_000), |it| it.region() == WEST, Duration::from_nanos(360));
+}
+
+/// West takes a hundred writes of so many bytes a second.
+fn rejoin_on_a_busy_core(
+    (cut_s, bytes): (usize, usize),
+    is_user: fn(Peer) -> bool,
+    per_byte: Duration,
+) {
+    tell(1, SimPlan::demo(), async move |sim| {
+        let prices = Prices { per_call: Duration::from_micros(8), per_byte, ..Prices::default() };
+        sim.world().add_core(peers(sim, is_user), prices);
         let (links, load) = (links_abroad(sim, WEST), SteadyLoad::new(sim));
         let write_for_a_second = async || {
             let (acked, mut calls) = (Rc::new(Cell::new(0)), Vec::new());
             for gateway in sim.plan.cluster.gateways(WEST).into_iter().cycle().take(100) {
-                let filler = Vec::from_iter((0..4_000).map(|_| sim.world().rng.any() as u8));
+                let filler = Vec::from_iter((0..bytes).map(|_| sim.world().rng.any() as u8));
                 let (caller, acked, serial) = (sim.clone(), acked.clone(), load.next());
                 let write =
                     serial_write(shipment(serial % 64), serial, Some(&filler), Ack::Regional);
@@ -401,17 +418,21 @@ fn a_region_that_rejoins_on_busy_cores_goes_on_taking_regional_writes() {
         };
         sim.world().network.cut(&links);
         let mut seconds = Vec::new();
-        while seconds.len() < CUT_S {
+        while seconds.len() < cut_s {
             seconds.push(write_for_a_second().await);
         }
         sim.world().network.heal(&links);
         while !is_open(sim, WEST) {
-            assert!(seconds.len() < 5 * CUT_S, "west is still closed");
+            assert!(seconds.len() < 5 * cut_s, "west is still closed");
             seconds.push(write_for_a_second().await);
         }
         for (second, (acked, calls)) in seconds.into_iter().enumerate() {
             sim.join(&calls).await;
-            assert!(acked.get() >= 90, "{}% were acked in second {second}", acked.get());
+            let (acked, phase) = (acked.get(), if second < cut_s { "cut" } else { "rejoin" });
+            assert!(
+                acked >= 90,
+                "the {phase} refused regional writes: {acked}% were acked in second {second}"
+            );
         }
     });
 }
