@@ -3,6 +3,8 @@
 Independent tests of the fixes left these. Each comes from reading the code, unless it says that it was seen. [The drill](drill.md#leads) has more.
 
 ## These could lose data or give a wrong answer
+- An emptied hub goes by its file's edition for the one tick in which it first applies the merger's checkpoint, since `announce_configuration` ends a tick. Progress or a checkpoint of that tick may lack the doubtful times. So may the progress of a certifier that has been copied ahead of its merger.
+- The log's points do not cover a backup's write that was saved only after a later election, so `backup` may miss a join there.
 - A gateway that restarts in a restored cluster, and hears only a hub that has yet to reach the restore, takes the log for empty once that hub has stood still for a second or is cut off. It may then run a `regional` resend with no stamp.
 
 ## These could stop progress
