@@ -22,9 +22,9 @@ use super::{Freshness, Gateway, Task, TaskResult, TaskStage, pre_read, searches}
 const MOST_HITS: u32 = 2 * limits::TRANSACTION_HITS as u32;
 /// For one transaction. A repeat may itself grow old while the stores are slow.
 pub(super) const MOST_REPEATS: u8 = 2 * limits::TRANSACTION_SEARCHES as u8;
-/// The certifier charges for each hit that has been written again, even with the same value. A
-/// transaction's searches are not repeated for that if each has at most this many bytes of hits.
-const MOST_UNREPEATED_BYTES: usize = (4 << 20) / limits::TRANSACTION_SEARCHES;
+/// The certifier charges for each hit that has been written again, even with the same value, and gives up
+/// at 8 MiB. Searches whose hits come to less than this are not repeated for that, and so need no index.
+const MOST_UNREPEATED_BYTES: usize = 7 << 20;
 
 /// What is being asked about one of a transaction's searches.
 #[derive(Clone, Copy)]
@@ -45,9 +45,10 @@ impl Task {
     }
 }
 
-pub(super) fn has_unrepeated_large_hits(search: &SearchRead) -> bool {
-    let bytes = search.hits.len() * search.equals.size();
-    search.recheck.is_none() && bytes > MOST_UNREPEATED_BYTES
+pub(super) fn have_too_large_hits(searches: &[SearchRead]) -> bool {
+    let unrepeated = searches.iter().filter(|search| search.recheck.is_none());
+    let bytes = unrepeated.flat_map(|it| it.hits.iter().map(|hit| hit.len() + it.equals.size()));
+    bytes.sum::<usize>() > MOST_UNREPEATED_BYTES
 }
 
 impl Gateway {
@@ -55,8 +56,10 @@ impl Gateway {
     pub(super) fn plan_repeat(&self, task: &Task) -> Option<Planned> {
         let Call::Transact { transaction, .. } = &task.call else { return None };
         let all = transaction.searches.iter().enumerate();
+        let are_too_large = have_too_large_hits(&transaction.searches);
         let due = all.clone().filter(|(_, search)| {
-            search.checked_through() < self.view.fresh_from() || has_unrepeated_large_hits(search)
+            search.checked_through() < self.view.fresh_from()
+                || (are_too_large && search.recheck.is_none())
         });
         let (nth, oldest) = due.min_by_key(|(_, search)| search.checked_through())?;
         if task.repeats_left == 0 {

@@ -126,7 +126,7 @@ impl Gateway {
             }
             Call::Transact { .. } if task.needs_latest => return None,
             Call::Transact { transaction, .. }
-                if transaction.searches.iter().any(old_searches::has_unrepeated_large_hits) =>
+                if old_searches::have_too_large_hits(&transaction.searches) =>
             {
                 return None;
             }
