@@ -59,7 +59,7 @@ def test_a_logical_subscriber_refuses_until_it_has_both_tables(tmp_path: Path) -
 
 
 @pytest.mark.parametrize("published", ["ALL TABLES", "TABLE meridian.versions, meridian.shards"])
-def test_a_logical_subscriber_follows_a_table_that_is_made_again(
+def test_a_logical_subscriber_mixes_no_dropped_table_with_its_successor(
     tmp_path: Path, published: str
 ) -> None:
     with ExitStack() as stack:
@@ -73,5 +73,10 @@ def test_a_logical_subscriber_follows_a_table_that_is_made_again(
         eventually("it follows", lambda: write(cluster) and copy.query(COUNT) == (1,))
         assert source.query("DROP TABLE meridian.versions CASCADE") == ()
         position = write(cluster, "b")
+        if published != "ALL TABLES":
+            source.at(position)
+            assert source.query("SELECT count(*) FROM pg_publication_tables") == (0,)
+            assert not has_reached(copy, position)
+            return
         eventually("it goes on", lambda: write(cluster) and has_reached(copy, position))
         assert eventually("it answers", lambda: write(cluster) and copy.query(COUNT)) == (2,)

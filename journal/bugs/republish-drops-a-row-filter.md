@@ -1,0 +1,16 @@
+# A table that was made again was published without its row filter
+
+## How it showed
+An independent attempt to break the fixes dropped `versions` under a publication of only `public/` keys. The subscriber then got every entity. It was never released.
+
+## Cause
+[The first fix](subscriber-keeps-rows-of-a-dropped-table.md) added the new table to the publication, and the filter had gone with the old one.
+
+## Fix
+The node publishes nothing. It takes `shards` out instead, so the subscriber stays at its last position.
+
+## Test
+`testing/interop/test_postgres_views.py`, `test_a_logical_subscriber_mixes_no_dropped_table_with_its_successor`.
+
+## Cost
+Such a subscriber must be set up anew.
