@@ -80,10 +80,12 @@ fn unquoted(text: &str) -> Parsed<String> {
     })
 }
 
-/// A name where a list may have been meant. Taken for one name, a list would check or change nothing.
+/// A name where a list or a pattern may have been meant. As one name, that would check nothing.
 fn one_name(text: &str) -> Parsed<String> {
-    if text.contains(',') && !text.contains('"') {
-        return Err(format!("{text} looks like a list; give each apart, or one as {text:?}"));
+    if text.contains([',', '*']) && !text.contains('"') {
+        return Err(format!(
+            "{text} looks like several names; give each apart, or one as {text:?}"
+        ));
     }
     unquoted(text)
 }
@@ -224,7 +226,10 @@ pub(super) fn idempotency_key(text: &str) -> Parsed<IdempotencyKey> {
 /// `ENTITY.ATTRIBUTE@POSITION`, or `ENTITY.*@POSITION`.
 pub(super) fn read(text: &str) -> Parsed<Read> {
     let (seen, position) = seen_at(text).ok_or("expected ENTITY.ATTRIBUTE@POSITION")?;
-    let seen = one_name(seen.trim())?;
+    let seen = match seen.trim().strip_suffix(".*") {
+        Some(entity) if !entity.contains('"') => one_name(entity)? + ".*",
+        _ => one_name(seen.trim())?,
+    };
     if let Some(entity) = seen.strip_suffix(".*") {
         return Ok(Read { entity: plain(entity)?.into(), attributes: Selection::All, position });
     }
@@ -379,12 +384,14 @@ mod tests {
 
     #[test]
     fn a_star_is_refused_wherever_it_is_not_every_attribute() {
-        for name in ["e.* ", r#""e.*""#] {
+        for name in ["e.* ", r#""e.*""#, "e/*.n", "e.n* ", "e. * "] {
             assert!(condition(&format!("{name}=null")).is_err(), "{name}");
             assert!(set(&format!("{name}=null")).is_err(), "{name}");
             assert!(copy(&format!("a.n={name}")).is_err(), "{name}");
         }
         assert!(change("* =null").is_err() && attribute("*").is_err());
+        assert!(read("e/*.*@7").is_err() && read("e/*.n@7").is_err());
+        assert_eq!(read(r#""e/*.*"@7"#).map(|it| it.entity), Ok("e/*".into()));
     }
 
     #[test]
