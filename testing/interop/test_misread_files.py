@@ -164,6 +164,20 @@ def test_a_spreadsheets_title_needs_no_option(load: Importer) -> None:
         assert load(f"{title}\nid,kg,note\na,1,\n") == {"a": {"kg": 1}}
 
 
+@pytest.mark.parametrize("title", ["Depot,Oslo,", "# by tool, v2,", "Depot: Oslo,Week: 12,"])
+def test_nor_does_one_that_is_set_apart_and_unlike_a_row(load: Importer, title: str) -> None:
+    assert load(f"{title}\n,,\nid,kg,note\na,1,\n") == {"a": {"kg": 1}}
+
+
+def test_a_footer_keeps_no_short_table_out(load: Importer) -> None:
+    assert load("id,kg\na,1\n\nOrders\nConfidential\n") == {"a": {"kg": 1}}
+
+
+@pytest.mark.parametrize("text", ["kg,\tid\n1,a\n", "id\t,kg\na,1\n"])
+def test_a_tab_beside_a_comma_is_padding(load: Importer, text: str) -> None:
+    assert load(text) == {"a": {"kg": 1}}
+
+
 def test_commas_in_a_name_do_not_divide_a_file_of_tabs(load: Importer) -> None:
     assert load("id\tport,id,kg\na\tOslo,7,1\n") == {"a": {"port,id,kg": "Oslo,7,1"}}
 
@@ -276,7 +290,8 @@ def test_an_encoding_garbles_no_file_that_is_in_utf8(load: Importer) -> None:
     Path("b.csv").write_text("id,city\nb,Köln\n", encoding="cp1252")
     text, options = "id,city\na,Zürich\n", ["b.csv", "--encoding=windows-1252"]
     assert (load(text, *options), load.status) == ({}, 1)
-    assert "a.csv: it is valid UTF-8" in load.said
+    assert "a.csv: most of it is UTF-8" in load.said
+    assert load(f"{text}c,München\nd,Malmö".encode()[:-1], *options) == {}
     assert load("\ufeff" + text, *options) == {"a": {"city": "Zürich"}, "b": {"city": "Köln"}}
     assert list(load("id,city\na,Oslo\n", *options)) == ["a", "b"]
 

@@ -163,8 +163,8 @@ fn check_none_is_unfinished(folder: &Path, stem: &str) -> Result<()> {
         ensure!(
             is_running || !path.try_exists()?,
             "this import is unfinished in a cluster with another id. If this one has been restored \
-             from that, it may have some of the rows; {RESTART_ADVICE}. That import's progress is \
-             in {}",
+             from that, it may have some of the rows; {RESTART_ADVICE}. If that import has been \
+             given up, delete {}",
             path.display()
         );
     }

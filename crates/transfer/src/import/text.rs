@@ -58,16 +58,17 @@ pub(super) fn check_encoding(path: &Path, encoding: Option<&'static Encoding>) -
     if Encoding::for_bom(BufReader::new(File::open(path)?).fill_buf()?).is_some() {
         return Ok(());
     }
-    let mut is_ascii = true;
+    // A file in another encoding has a valid character only by chance.
+    let (mut valid, mut malformed) = (0_u64, 0);
     for byte in BufReader::new(TextFile::open(path, None)?).bytes() {
         match byte? {
-            MALFORMED => return Ok(()),
-            byte => is_ascii &= byte.is_ascii(),
+            MALFORMED => malformed += 1,
+            byte => valid += u64::from(byte.leading_ones() > 1),
         }
     }
     ensure!(
-        is_ascii,
-        "it is valid UTF-8, which --encoding would garble; import it without that, or if it is \
+        valid <= malformed,
+        "most of it is UTF-8, which --encoding would garble; import it without that, or if it is \
          {} after all, save it as UTF-8 first",
         encoding.name()
     );

@@ -73,7 +73,9 @@ impl Header {
         let (record, line) = (found.record.clone(), found.record.line);
         ensure!(!record.runs_on, "line {line}: a quote is left open");
         let readings = all.iter().filter(|it| it.record.line == line && it.record.cells.len() > 1);
-        let mut delimiters = readings.clone().filter(|it| place_of(key, it.record).is_some());
+        // Any tabs that another reading has are padding.
+        let mut delimiters = (readings.clone())
+            .filter(|it| it.dialect.delimiter != b'\t' && place_of(key, it.record).is_some());
         if let Some((one, other)) = delimiters.next_tuple() {
             let [one, other] = [one, other].map(|it| char::from(it.dialect.delimiter));
             bail!(
@@ -262,20 +264,31 @@ impl Candidate<'_> {
         (!is_title).then_some(first)
     }
 
-    /// A record above that would write a value if it were below, and is no label such as `Depot:`.
+    /// A record above that would write a value if it were below, and is no title.
     fn row_above(&self, key: &[u8]) -> Option<&Record> {
         let key_place = place_of(key, self.record)?;
+        let after_gap = self.above.iter().chain([self.record]).filter(|it| it.follows_gap).last();
         let rows = self.above.iter().filter(|it| {
+            let is_set_apart = after_gap.is_some_and(|below| it.line < below.line);
             it.cells.len() >= self.record.width()
                 && !is_blank(&it.cells[key_place])
                 && filled(it) > 1
                 && !it.cells[0].trim_ascii().ends_with(b":")
+                && !(is_set_apart && self.has_text_over_a_number(it, key_place))
         });
         match rows.exactly_one() {
             // A spreadsheet saves the title `Sorted by,id` with as many cells as the table has.
             Ok(only) => place_of(key, only).is_none().then_some(only),
             Err(mut rows) => rows.next(),
         }
+    }
+
+    /// Whether a record above is unlike the table's first row, as `Depot,Oslo` is unlike `a,1`.
+    fn has_text_over_a_number(&self, above: &Record, key_place: usize) -> bool {
+        let is_text = |cell| utf8(cell).is_ok_and(types::is_text);
+        let pairs = labels(above).zip(self.next.into_iter().flat_map(labels)).enumerate();
+        let mut values = pairs.filter(|(at, (own, _))| *at != key_place && !own.is_empty());
+        values.any(|(_, (own, below))| is_text(own) && !below.is_empty() && !is_text(below))
     }
 }
 

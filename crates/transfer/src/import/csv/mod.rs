@@ -95,7 +95,8 @@ impl CsvFile {
         let (own, mut lengths) = (header.names.len(), BTreeMap::new());
         while let Some(record) = records.next()? {
             let found = record.cells.len();
-            if header.has_row(record) {
+            // A footer's lines are no rows of any length.
+            if header.has_row(record) && (found > 1 || header.record.width() == 1) {
                 let is_whole = found >= header.record.width() && record.width() <= own;
                 let (rows, _first_line) =
                     lengths.entry((found, is_whole)).or_insert((0_u64, record.line));
