@@ -2,6 +2,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
+use std::time::Duration;
 
 use anyhow::{Context, Result};
 use axum::Router;
@@ -10,13 +11,14 @@ use meridian_model::cluster::{Membership, RoleName, Version};
 use meridian_model::{Cluster, Peer};
 use meridian_protocol::Input;
 use meridian_steward::Impasse;
-use meridian_storage::space::is_full;
+use meridian_storage::space::{SpaceLevel, is_full};
 use meridian_storage::volume::open_file_limit;
 use meridian_stores::Recipes;
 use meridian_stores::postgres::PgShard;
 use tokio::net::TcpListener;
 use tokio::runtime::Handle;
-use tokio::task::{JoinHandle, spawn_blocking};
+use tokio::task::{JoinError, JoinHandle, spawn_blocking};
+use tokio::time::{Instant, timeout_at};
 
 use crate::admin::Admin;
 use crate::client_port::ClientPort;
@@ -27,6 +29,9 @@ use crate::metrics::Metrics;
 use crate::resources::log_pool::LogPool;
 use crate::resources::{NodeResources, memory_share};
 use crate::transport::{NodeLayout, Transport};
+
+/// After this the node goes on hearing of changes, while a role closes.
+const CLOSING_PATIENCE: Duration = Duration::from_secs(1);
 
 /// What a node is started with.
 pub(crate) struct NodeParts {
@@ -49,7 +54,8 @@ pub(crate) struct Supervisor {
     pub(crate) admin: Arc<Admin>,
     pub(crate) clock: NodeClock,
     pub(crate) folder: Arc<NodeFolder>,
-    /// False while there is no room to save the configuration that the node has adopted.
+    /// False while there is no room to save the configuration that the node has adopted, or a role that it
+    /// has lost is still closing.
     pub(crate) is_saved: bool,
     /// The folders of roles that are no longer placed here.
     leftovers: BTreeSet<RoleName>,
@@ -62,6 +68,8 @@ pub(crate) struct Supervisor {
     digests: Arc<Throttle>,
     log_pool: Arc<LogPool>,
     running: BTreeMap<Peer, JoinHandle<()>>,
+    /// Roles that have been retired, and still have their folders open.
+    closing: Vec<(Peer, JoinHandle<()>)>,
     /// Replicas that are not started, since the node began without its configuration and with another
     /// lane's folder.
     held_back: BTreeSet<Peer>,
@@ -96,6 +104,7 @@ impl Supervisor {
             digests: Throttle::new(cores.div_ceil(2)),
             log_pool: Arc::new(resources.log_pool()),
             running: BTreeMap::new(),
+            closing: Vec::new(),
             held_back,
             clients: ClientPort::new(clients, console, cores)?,
         };
@@ -136,15 +145,11 @@ impl Supervisor {
             }
         }
         let retired = self.running.extract_if(.., |role, _| !after.inboxes.contains_key(role));
-        for (role, task) in Vec::from_iter(retired) {
-            task.await?;
-            tracing::info!(role = %RoleName::from(role), "a role has stopped, to run elsewhere");
-        }
-        for &role in after.inboxes.keys().filter(|role| !before.inboxes.contains_key(role)) {
-            let (folder, cluster) = (Arc::clone(&folder), Arc::clone(&cluster));
-            if spawn_blocking(move || folder.has_another_lane_of(&cluster, role)).await? {
-                // The role must not start on another lane's votes.
-                self.begin_deleting(role.into()).await??;
+        let deadline = Instant::now() + CLOSING_PATIENCE;
+        for (role, mut task) in Vec::from_iter(retired) {
+            match timeout_at(deadline, &mut task).await {
+                Ok(ended) => note_stopped(role, ended)?,
+                Err(_) => self.closing.push((role, task)),
             }
         }
         self.save().await
@@ -170,6 +175,14 @@ impl Supervisor {
 
     /// Tries once to save the adopted configuration. If there is room, it starts the new roles.
     pub(crate) async fn save(&mut self) -> Result<()> {
+        for (role, task) in Vec::from_iter(self.closing.extract_if(.., |it| it.1.is_finished())) {
+            note_stopped(role, task.await)?;
+        }
+        if !self.closing.is_empty() {
+            self.is_saved = false;
+            return self.make_room_to_close().await;
+        }
+        self.delete_other_lanes().await?;
         let (cluster, folder) = (self.admin.cluster(), Arc::clone(&self.folder));
         let (editions, index) = (cluster.editions(), self.admin.index);
         let resources = resources(&cluster, index, self.cores, &folder);
@@ -186,6 +199,36 @@ impl Supervisor {
         editions.enforce()?;
         self.log_pool.replace(resources.log_pool());
         self.start_roles(&resources)
+    }
+
+    /// A log cannot close while its last write waits for room.
+    async fn make_room_to_close(&mut self) -> Result<()> {
+        let (cluster, folder) = (self.admin.cluster(), Arc::clone(&self.folder));
+        let are_logs = self.closing.iter().all(|(role, _)| role.lane().is_some());
+        let index = self.admin.index;
+        let make_room = move || {
+            if are_logs && folder.space.level() == SpaceLevel::Full {
+                folder.delete_abandoned(&cluster, index);
+            }
+            folder.role_folders(&cluster, index)
+        };
+        self.note_leftovers(spawn_blocking(make_room).await?);
+        Ok(())
+    }
+
+    /// A new role must not start on another lane's votes.
+    async fn delete_other_lanes(&mut self) -> Result<()> {
+        let layout = self.admin.layout();
+        for &role in layout.inboxes.keys() {
+            let (folder, cluster) = (Arc::clone(&self.folder), Arc::clone(&layout.cluster));
+            if !self.running.contains_key(&role)
+                && !self.held_back.contains(&role)
+                && spawn_blocking(move || folder.has_another_lane_of(&cluster, role)).await?
+            {
+                self.begin_deleting(role.into()).await??;
+            }
+        }
+        Ok(())
     }
 
     /// A folder that cannot be renamed stays a leftover, so the steward orders this again.
@@ -245,6 +288,8 @@ impl Supervisor {
         let cluster = self.admin.cluster();
         self.leftovers = folders;
         self.leftovers.retain(|role| !cluster.nodes()[self.admin.index].roles.contains(role));
+        self.leftovers
+            .retain(|role| self.closing.iter().all(|(it, _)| RoleName::from(*it) != *role));
         self.immovable.retain(|role| self.leftovers.contains(role));
     }
 
@@ -285,6 +330,12 @@ impl Supervisor {
         transport.dial_ahead();
         self.clients.serve(&self.admin, resources.queues())
     }
+}
+
+fn note_stopped(role: Peer, ended: Result<(), JoinError>) -> Result<()> {
+    ended?;
+    tracing::info!(role = %RoleName::from(role), "a role has stopped, to run elsewhere");
+    Ok(())
 }
 
 /// Roles that are on their way here have a share too, since a running store cannot give any back.

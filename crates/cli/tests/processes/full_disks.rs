@@ -220,6 +220,21 @@ async fn a_disk_has_nothing_to_spare_as_soon_as_it_is_full_and_something_once_it
 }
 
 #[tokio::test]
+async fn a_node_whose_logs_wait_for_room_stops_once_it_is_replaced() {
+    let (demo, (machine, _ports)) = (DemoProcess::with("--idle"), crate::support::free_machine());
+    demo.fault("kill west-1");
+    let disk = SmallDisk::give(&demo, "west-1");
+    demo.heal().await;
+    for _ in 0..2 {
+        disk.fill();
+        write_a_lot(&demo.gateway("west-2")).await;
+    }
+    crate::support::complete(demo.root.path(), &format!("node replace west-1 {machine}")).await;
+    let address = demo.gateway("west-1").0;
+    eventually("it stops", async || tokio::net::TcpStream::connect(&address).await.err()).await;
+}
+
+#[tokio::test]
 async fn nodes_that_start_on_full_disks_wait_for_room() {
     let demo = DemoProcess::start();
     let disks = small_disks_in_the_west(&demo).await;

@@ -45,7 +45,7 @@ impl NodeFolder {
 
     /// Makes room to save `cluster`, whose abandoned shards must have stopped. An archive may be the last
     /// copy, which only a steward can tell, so it waits for an order.
-    pub(super) fn delete_abandoned(&self, cluster: &Cluster, node: usize) {
+    pub(crate) fn delete_abandoned(&self, cluster: &Cluster, node: usize) {
         for role in self.role_folders(cluster, node) {
             let is_archive = matches!(role, RoleName::Store(StoreKind::Archive, _));
             if cluster.is_abandoned(role) && !is_archive && self.discard(role).is_ok() {
