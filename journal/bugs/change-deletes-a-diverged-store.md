@@ -9,8 +9,13 @@ A store that holds what its log has lost is left as it is, since it may have the
 ## Fix
 A set does not retire, and a move does not stop its old holder, while a copy reports that it has diverged. `status` names that copy, and the runbook says how to choose a side.
 
+An independent test of that fix got past it twice, and lost the writes. A store that is ahead of its log is only `unconfirmed` until the log has grown past it. And the steward moves on while a node is down for a few seconds.
+So the node also [marks the folder](../../crates/server/src/folder/disputes.rs) of a store that its log disputes, and never takes a marked one for a leftover.
+
 ## Test
+`a_store_that_has_what_its_log_lost_keeps_its_folder_after_its_role_has_moved`, in `crates/cli/tests/processes/configuration.rs`, and
 `a_copy_that_has_diverged_is_neither_retired_nor_moved_until_it_is_emptied`, in `crates/steward/src/tests/waits.rs`.
 
 ## Cost
-The change waits until the operator has emptied that folder. A copy whose node is silent cannot say that it has diverged, and is replaced as any other.
+The change waits until the operator has emptied that folder. A marked folder stays until the operator deletes it.
+A store whose node was down from before the log was put back until after its role had moved is never compared with the log, and its folder goes as any other.

@@ -10,8 +10,9 @@ use std::time::Duration;
 use meridian_admin::{ClusterStatus, fetch_configuration, http, wait_for};
 use meridian_lab::local::{FaultKind, FaultSpec, LocalCluster, LocalOptions, Port};
 use meridian_model::cluster::{Change, ClusterFile, NodeConfig};
-use meridian_model::{Cluster, ClusterId, Edition, Peer};
+use meridian_model::{Cluster, ClusterId, Edition, Peer, Position};
 use meridian_protocol::status::Status;
+use rustix::process::Signal;
 use serde_json::{Value, json};
 use tempfile::TempDir;
 
@@ -136,6 +137,39 @@ async fn a_node_that_was_not_put_back_loses_its_configuration_and_does_not_sprea
     for node in 0..4 {
         assert_eq!(site.configuration(node).await.retention(), None, "n{node}");
     }
+}
+
+#[tokio::test]
+async fn a_store_that_has_what_its_log_lost_keeps_its_folder_after_its_role_has_moved() {
+    let mut site = Site::found(&[EVERYTHING, EVERYTHING, EVERYTHING, "kv/0", ""]).await;
+    (0..3).for_each(|node| drop(site.running.remove(&node)));
+    site.shell("mkdir copies && cp -a n0 n1 n2 copies");
+    site.start(0..3);
+    site.until_ready(0..3).await;
+    let gateway = HttpGateway(site.cluster.nodes()[0].api.clone());
+    let lost = gateway.ok("write", json!({"entity": "a", "set": {"n": 1}})).await;
+    let lost = Position(lost["position"].as_u64().unwrap());
+    wait_for(&site.cluster, TIMEOUT, |it| it.is_current(3, lost)).await.unwrap();
+    site.running.remove(&3).unwrap().stop(Signal::TERM);
+    site.running.clear();
+    site.shell("rm -r n0 n1 n2 && mv copies/* .");
+    site.start(0..5);
+    let marker = site.folder(3).join("kv-0.disputed");
+    eventually("the store learns that its log lacks it", async || fs::metadata(&marker).ok()).await;
+
+    // A steward moves the role of a node that is down, whatever that last said.
+    site.running.remove(&3);
+    let role = site.cluster.hosted_by(3).next().unwrap();
+    let queue = |now: &Cluster| {
+        let is_due = now.eventual_host(role) == Some(3);
+        Ok(Vec::from_iter(is_due.then_some(Change::Queue { role, to: 4, is_repair: false })))
+    };
+    let queued = meridian_admin::amend(&site.cluster, queue).await.unwrap();
+    wait_for(&queued.into(), TIMEOUT, |it| it.cluster.moves().is_empty()).await.unwrap();
+    site.start([3]);
+    site.until_ready([3]).await;
+    site.command("node remove n3").await;
+    assert!(site.folder(3).join("kv-0").exists(), "the last copy of a write has been deleted");
 }
 
 #[tokio::test]

@@ -11,6 +11,7 @@ use meridian_model::cluster::{RoleName, Version};
 use meridian_model::{Cluster, Format, Peer, codec};
 use meridian_storage::space::{is_full, size_of_folder};
 
+use super::disputes::is_disputed;
 use super::files::write_durably;
 use super::stamps::{self, RoleOwner, Stamp};
 use super::{NodeFolder, folder_name};
@@ -74,7 +75,7 @@ impl NodeFolder {
     }
 
     /// The roles that have a folder here. An operator's own may be named like one, and must never be
-    /// discarded. A replica's counts even without its stamp, so that no other lane takes its votes.
+    /// discarded, nor must a disputed store's. A replica's counts even without its stamp, so that no other lane takes its votes.
     pub(crate) fn role_folders(&self, cluster: &Cluster, node: usize) -> BTreeSet<RoleName> {
         let owns_it = |holder: Peer| {
             let found = RoleOwner::of(cluster, holder).check(&self.of(holder));
@@ -86,6 +87,7 @@ impl NodeFolder {
             // Its set may be gone, and have no holders.
             RoleName::Store(kind, shard) => {
                 cluster.set_of(*role).is_some()
+                    && !is_disputed(&self.path.join(folder_name(*role)))
                     && owns_it(Peer::Store { region, kind, shard, copy: 0 })
             }
             _ => cluster.holders(region, *role).any(owns_it),

@@ -24,6 +24,7 @@ use tokio::runtime::Handle;
 use super::role::{HostedRole, RoleHost};
 use super::scrub::Scrubber;
 use crate::executors::cpu_time;
+use crate::folder::disputes::note_dispute;
 use crate::inbox::InboxItem;
 
 /// Inline jobs may take this fraction of the role's thread, with this much burst.
@@ -42,6 +43,8 @@ pub(super) struct HostedStore {
     closed: mpsc::Receiver<()>,
     /// When the time spent on inline jobs will be back within [`INLINE_SHARE`].
     repaid_at: Instant,
+    /// What this boot has last noted beside the folder.
+    is_disputed: Option<bool>,
 }
 
 /// Shared by the running jobs.
@@ -87,6 +90,7 @@ impl HostedRole for HostedStore {
             context: Arc::new(JobContext { store, host: Arc::clone(host), _open }),
             closed,
             repaid_at: Instant::ZERO,
+            is_disputed: None,
         })
     }
 
@@ -129,6 +133,11 @@ impl HostedRole for HostedStore {
             self.role.retain_for_subscribers(host.clock.now(), &**store, has_room);
         }
         self.role.notice_staged(&**store);
+        if let Some(now) = self.role.is_disputed().filter(|it| self.is_disputed != Some(*it))
+            && note_dispute(&host.dir, now).is_ok()
+        {
+            self.is_disputed = Some(now);
+        }
         for job in self.role.jobs() {
             // Nobody waits for such a copy, so it takes only spare capacity.
             if job.job_class() == Apply && host.cluster().is_being_built(host.me) {

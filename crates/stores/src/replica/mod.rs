@@ -300,6 +300,11 @@ impl StoreReplica {
         self.unrestored.take_if(|(_, history)| store.staged() == Some(*history));
     }
 
+    /// Whether it holds what its log does not. `None` while no replica has said either.
+    pub fn is_disputed(&self) -> Option<bool> {
+        self.differs_from_sibling.then_some(true).or(self.confirmation.is_disputed(self.applied))
+    }
+
     /// Must be drained after each `Tick`.
     pub fn jobs(&mut self) -> impl Iterator<Item = StoreJob> + '_ {
         self.jobs.drain(..)
