@@ -275,6 +275,15 @@ def test_an_import_does_not_begin_again_by_itself_after_a_restore(
         assert cluster.run(*words, "--restart")["rows"] == 1
 
 
+def test_nor_beside_the_progress_of_an_earlier_release(tmp_path: Path) -> None:
+    Path("a.csv").write_text("id,status\na,new\n")
+    Path("import-0123456789abcdef.json").write_text("{}")
+    words = "import", "a.csv", "--key=id", "--progress-dir=."
+    with Cluster.alone(tmp_path / "alone") as cluster:
+        assert "0.2.0 left an import unfinished" in failure(cluster, *words)
+        assert cluster.run(*words, "--restart")["rows"] == 1
+
+
 def forget_ids(cluster: Cluster, client: str, below: int, call: str, entity: str) -> None:
     """Settles them, in the table that has such calls to that entity."""
     stamp = httpx.post(f"{cluster.url()}/v1/stamp", json={}, timeout=PATIENCE).json()["stamp"]

@@ -154,6 +154,14 @@ fn check_none_is_unfinished(folder: &Path, stem: &str) -> Result<()> {
     for entry in fs::read_dir(folder)? {
         let path = entry?.path();
         let name = path.file_name().unwrap_or_default().to_string_lossy();
+        // Its name has one hash, from which neither its files nor its cluster can be told.
+        let hash = name.strip_prefix("import-").and_then(|it| it.strip_suffix(".json"));
+        ensure!(
+            hash.is_none_or(|it| it.contains('-')),
+            "meridian 0.2.0 left an import unfinished, which may be this one. Finish it with that \
+             release, or if it has been given up, delete {}; {RESTART_ADVICE}",
+            path.display()
+        );
         if !name.starts_with(stem) || !name.ends_with(".json") {
             continue;
         }
