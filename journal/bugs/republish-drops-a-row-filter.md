@@ -7,7 +7,7 @@ An independent attempt to break the fixes dropped `versions` under a publication
 [The first fix](subscriber-keeps-rows-of-a-dropped-table.md) added the new table to the publication, and the filter had gone with the old one.
 
 ## Fix
-The node publishes nothing. It takes `shards` out instead, so the subscriber stays at its last position.
+The node publishes nothing. It takes `shards` out instead, so the subscriber gets no later position.
 
 ## Test
 `testing/interop/test_postgres_views.py`, `test_a_logical_subscriber_mixes_no_dropped_table_with_its_successor`.

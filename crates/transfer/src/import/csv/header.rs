@@ -267,7 +267,7 @@ impl Candidate<'_> {
     /// A record above that would write a value if it were below, and is no title.
     fn row_above(&self, key: &[u8]) -> Option<&Record> {
         let key_place = place_of(key, self.record)?;
-        let after_gap = self.above.iter().chain([self.record]).filter(|it| it.follows_gap).last();
+        let after_gap = self.above.iter().chain([self.record]).rfind(|it| it.follows_gap);
         let rows = self.above.iter().filter(|it| {
             let is_set_apart = after_gap.is_some_and(|below| it.line < below.line);
             it.cells.len() >= self.record.width()
