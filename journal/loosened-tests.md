@@ -27,8 +27,8 @@ Each has its old limit back, and its looser twin is deleted.
 | A huge text; a cut's text | **Still open.** | Both old limits run, and are expected to fail: [text-admission](bugs/text-admission.md). |
 | `one_good_link_between_two_distant_regions` | **Still open.** | Seed 267 runs by itself at the old limit, and is expected to fail: [far-elections](bugs/far-elections.md). It misses by 0.2 s. |
 | Seeds 750090436, 750090266 and 750900599 | Their passing shows nothing. | Two stories that are expected to fail stand for them. None shows the first one's needless change of the merger's leader. |
-| The audit's upgrade | **Not as strict in CI.** | Promise 19 needs a copy of each shard, so the timed form is right to leave one up. But CI runs only the untimed form. |
-| The audit's `gaps_are_invalid` | The old check was wrong. **The successor is not as strict.** | A gap may be short, but it always ends at a multiple of 4,096. So `invalid` is also wrong if no such multiple lies between the guess and the next known position. Nothing checks that. |
+| The audit's upgrade | The old test was wrong. As strict otherwise. | Promise 19 needs a copy of each shard, so a timed roll leaves one up. One scenario now rolls each way in both forms, and CI runs it. |
+| The audit's `gaps_are_invalid` | The old check was wrong. As strict otherwise. | A gap may be short, but it always ends at a multiple of 4,096. So `invalid` is wrong unless such a multiple lies after the guess, and no later than the next known position. A planted breach holds the check to that. |
 | The outside audit's bound, through jumps of the date | **Not as strict.** | It would not see a stall that spans several jumps: [date-step-restarts](bugs/date-step-restarts.md). |
 | The simulator's probe | The old test was wrong. As strict. | A forgotten id gets `too_old`. Only plans that forget take a new one, within the same deadline. |
 | The simulator's operator | The old rule was wrong. As strict. | An overtaken successor has missed a registered boot, so it has no vote. It is not excused if it looks empty. |

@@ -13,6 +13,8 @@ from replay import Replay, id_of
 Breaches = Iterator[tuple[str, object]]
 # How far ahead of most clocks an entry's time may be.
 LEAD_SECONDS = 0.25
+# A gap may be short, but the first position after it is a multiple of this.
+GAPS_END_AT = 4096
 
 
 def repeats_in_one_call(r: Replay) -> Iterator[tuple[dict, dict]]:
@@ -34,7 +36,7 @@ def calls_keep_their_order(r: Replay) -> Breaches:
 
 
 def gaps_are_invalid(r: Replay) -> Breaches:
-    """A guess far from every known position was skipped. One that is known was not."""
+    """A guess far from every known position was skipped. One that no gap can cover was not."""
     honest = (row for row in r.answered(*CALLS) if not r.guess_of(row))
     known = sorted({*r.positions, *(row["got"]["position"] or 0 for row in honest)})
     for row in r.of(*CALLS):
@@ -42,8 +44,8 @@ def gaps_are_invalid(r: Replay) -> Breaches:
             below, above = known[bisect_right(known, guess) - 1], known[bisect_left(known, guess)]
             if row["status"] in FINAL and min(guess - below, above - guess) > LEAST_GAP:
                 yield f"it was answered, though the log leaps from {below} to {above}", row
-            if row["status"] == 400 and guess == below:
-                yield "it was called invalid, though the log has that position", row
+            if row["status"] == 400 and guess // GAPS_END_AT == above // GAPS_END_AT:
+                yield f"it was called invalid, though the log runs from there to {above}", row
 
 
 def time_of(entry: dict) -> datetime:

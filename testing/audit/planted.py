@@ -554,6 +554,14 @@ def order_plants(r: Replay) -> Iterator[tuple]:
         order_checks.gaps_are_invalid,
         altered(r.answered("read"), bool, lambda row: row.update(guess=first, status=400)),
     )
+    reads = [row for row in r.answered("read") if not r.guess_of(row)]
+    floor = first // 2 // order_checks.GAPS_END_AT * order_checks.GAPS_END_AT
+    yield (
+        "a position called skipped, just before a true one",
+        order_checks.gaps_are_invalid,
+        altered(reads, bool, lambda row: row.update(guess=floor, status=400))
+        + altered(reads[1:], bool, lambda row: row["got"].update(position=floor + 1)),
+    )
     yield (
         "a time that runs backwards",
         order_checks.times_are_true,

@@ -61,7 +61,7 @@ def audit(op, scenarios):
 def chosen_scenarios(args):
     if args.scenario:
         return [NAMES[name] for name in args.scenario]
-    scenarios = PLAIN + SECURED * args.secure + UPGRADES[:1] * bool(args.next)
+    scenarios = PLAIN + SECURED * args.secure + UPGRADES * bool(args.next)
     part, parts = map(int, args.part.split("/"))
     return random.Random(args.seed).sample(scenarios, len(scenarios))[part::parts]
 

@@ -43,11 +43,13 @@ def is_refused(words: list, why: str) -> bool:
     return done.returncode == 1 and why in done.stdout + done.stderr
 
 
-def upgrade_twice(op: Operator, is_timed: bool) -> None:
+def every_node_is_upgraded_rolled_back_and_upgraded(op: Operator) -> None:
+    """Each way is rolled both with some shards down, and within promise 19's bound."""
     old, new = op.demo.builds
     first, *rest = op.random.sample(range(count := len(op.demo.machines("east"))), count)
     edition = upgrade(op)["edition"]
-    for binary, phase in [(new, "ready_to_finish"), (old, "finished"), (new, "ready_to_finish")]:
+    for binary, is_timed in [(new, False), (old, False), (new, True), (old, True), (new, True)]:
+        phase = "ready_to_finish" if binary == new else "finished"
         roll(op, binary, first, is_timed)
         expect_phase(op, "rolling", 2)
         is_early = is_refused(op.demo.command("upgrade", "finish"), "Nothing was changed")
@@ -75,13 +77,4 @@ def upgrade_twice(op: Operator, is_timed: bool) -> None:
         op.recover()
 
 
-def every_node_is_upgraded_rolled_back_and_upgraded(op: Operator) -> None:
-    upgrade_twice(op, is_timed=False)
-
-
-def an_upgrade_stalls_no_region(op: Operator) -> None:
-    """The same, held to promise 19's bound. A cluster can go through only one of the two."""
-    upgrade_twice(op, is_timed=True)
-
-
-UPGRADES = [an_upgrade_stalls_no_region, every_node_is_upgraded_rolled_back_and_upgraded]
+UPGRADES = [every_node_is_upgraded_rolled_back_and_upgraded]

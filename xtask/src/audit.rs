@@ -5,7 +5,7 @@ use std::process::Command;
 use crate::shell::{installs, skip, succeeds, target};
 use crate::tests;
 
-/// These wait for conditions, with long timeouts. The `progress` check is the one that times stalls.
+/// These wait for conditions, with long timeouts. Only the upgrade is also held to promise 19's bound.
 const SCENARIOS: &[&str] = &[
     "cuts_during_a_merge",
     "everything_dies_twice",
