@@ -63,7 +63,7 @@ pub trait Store: Send + Sync {
         None
     }
 
-    /// Closes it to them, durably, since its log does not have what it has applied; or reopens it.
+    /// Closes it to them, durably, since its log may not have what it applies; or reopens it.
     fn set_disputed(&self, _is_disputed: bool) -> Result<()> {
         Ok(())
     }

@@ -131,10 +131,20 @@ pub(super) enum RestoreSource {
     Spool(Arc<Spool>, Vec<Segment>, Box<TransferHeader>),
 }
 
+/// Call it before a seeding shows a position, which the log may have lost since it was sent.
+pub(super) fn close_until_confirmed(store: &dyn Store) -> Result<()> {
+    if store.is_disputed() == Some(false) { store.set_disputed(true) } else { Ok(()) }
+}
+
 impl RestoreSource {
     /// Returns whether the restore is complete.
     fn restore(self, store: &dyn Store) -> Result<bool> {
-        let restore = |chunk: &Chunk| store.restore(chunk).map(|()| chunk.last);
+        let restore = |chunk: &Chunk| {
+            if chunk.last {
+                close_until_confirmed(store)?;
+            }
+            store.restore(chunk).map(|()| chunk.last)
+        };
         match self {
             Self::Arrived(chunk) => restore(&chunk),
             Self::Spool(spool, segments, header) => {
@@ -181,7 +191,7 @@ pub(super) enum JobOutcome {
         urgency: SaveUrgency,
         wants_compaction: bool,
     },
-    DisputeSet,
+    DisputeSet(bool),
     Saved {
         mark: Watermark,
         urgency: SaveUrgency,
@@ -202,6 +212,7 @@ pub(super) enum JobOutcome {
         progress: RestoreProgress,
         applied: Watermark,
         saved: Watermark,
+        is_disputed: Option<bool>,
     },
     /// With no outcome if the replay was abandoned.
     Replayed {
@@ -209,6 +220,7 @@ pub(super) enum JobOutcome {
         applied: Watermark,
         saved: Watermark,
         urgency: SaveUrgency,
+        is_disputed: Option<bool>,
     },
 }
 
@@ -288,7 +300,7 @@ impl StoreJob {
             }
             JobKind::SetDisputed(is_disputed) => {
                 store.set_disputed(is_disputed)?;
-                JobOutcome::DisputeSet
+                JobOutcome::DisputeSet(is_disputed)
             }
             JobKind::Save => {
                 store.save()?;
@@ -325,7 +337,8 @@ impl StoreJob {
             JobKind::Replay(job) => {
                 let outcome = job.run(store)?.map(Box::new);
                 let (applied, saved) = (store.applied(), store.saved());
-                JobOutcome::Replayed { outcome, applied, saved, urgency: store.save_urgency() }
+                let (urgency, is_disputed) = (store.save_urgency(), store.is_disputed());
+                JobOutcome::Replayed { outcome, applied, saved, urgency, is_disputed }
             }
             JobKind::Restore { transfer, source } => {
                 let progress = match source.restore(store) {
@@ -336,7 +349,8 @@ impl StoreJob {
                     Err(failure) => return Err(failure),
                 };
                 let (applied, saved) = (store.applied(), store.saved());
-                JobOutcome::Restored { transfer, progress, applied, saved }
+                let is_disputed = store.is_disputed();
+                JobOutcome::Restored { transfer, progress, applied, saved, is_disputed }
             }
         };
         Ok(JobDone { processor_time: None, outcome, replies })

@@ -340,7 +340,7 @@ impl StoreReplica {
                     self.confirmation.doubt();
                 }
             }
-            JobOutcome::DisputeSet => self.applying = false,
+            JobOutcome::DisputeSet(it) => (self.applying, self.is_disputed) = (false, Some(it)),
             JobOutcome::Saved { mark, urgency } => {
                 // The save that ends a replay may be reported before an earlier one.
                 let mark = std::cmp::max_by_key(self.saved, mark, |it| (it.position, it.fold));
@@ -361,7 +361,8 @@ impl StoreReplica {
             JobOutcome::Digested(meter, answer) => self.queries.digests.finished(&meter, answer),
             JobOutcome::ChunkRead(result) => self.donor.chunk_read(result, &mut self.outbox),
             JobOutcome::Spooled(outcome) => self.spooler.done(outcome, &mut self.backlog),
-            JobOutcome::Restored { transfer, progress, applied, saved } => {
+            JobOutcome::Restored { transfer, progress, applied, saved, is_disputed } => {
+                self.is_disputed = is_disputed;
                 self.note_seeded(applied, saved);
                 self.differs_from_sibling |= matches!(progress, RestoreProgress::Diverged);
                 let recipient = self.recipient.as_mut().expect("it stays while a restore is out");
@@ -370,9 +371,9 @@ impl StoreReplica {
                     self.finish_seeding(now);
                 }
             }
-            JobOutcome::Replayed { outcome, applied, saved, urgency } => {
+            JobOutcome::Replayed { outcome, applied, saved, urgency, is_disputed } => {
                 self.note_seeded(applied, saved);
-                self.urgency = urgency;
+                (self.urgency, self.is_disputed) = (urgency, is_disputed);
                 let Some(outcome) = outcome else { return };
                 if self.replayer.take_if(|replayer| replayer.done(now, *outcome)).is_some() {
                     self.spooler.clear();
@@ -526,11 +527,14 @@ impl StoreReplica {
     }
 
     fn follow(&mut self, now: Instant) {
-        if let Some(is_disputed) = self.confirmation.is_disputed(self.applied)
+        // The log may have been put back since that was spooled.
+        let is_unspooling = !self.is_stopped() && self.spooler.holds(self.applied.fold.next());
+        let wanted = is_unspooling.then_some(true).or(self.confirmation.is_disputed(self.applied));
+        if let Some(is_disputed) = wanted
             && self.is_disputed == Some(!is_disputed)
             && !self.applying
         {
-            (self.applying, self.is_disputed) = (true, Some(is_disputed));
+            self.applying = true;
             self.jobs.push(StoreJob(JobKind::SetDisputed(is_disputed)));
         }
         if !self.applying
@@ -643,6 +647,9 @@ impl Role for StoreReplica {
                 StoreActivity::Stranded
             }
             None if needs_seeding || self.spooler.head().is_some() => StoreActivity::Seeding,
+            None if log_check == LogCheck::Confirmed && self.is_disputed == Some(true) => {
+                StoreActivity::Seeding
+            }
             None => StoreActivity::Following,
         };
         let Self { applied, saved, seedings, .. } = *self;

@@ -9,7 +9,7 @@ use std::sync::Arc;
 use meridian_model::{Buckets, Cluster, FoldNumber, Instant, Name, Peer, Position, StoreKind};
 use meridian_protocol::{Effect, SeedMessage};
 
-use super::job::{JobKind, StoreJob};
+use super::job::{JobKind, StoreJob, close_until_confirmed};
 use super::recipient::{Recipient, RestoreProgress};
 use super::routes::SeedRoutes;
 use crate::{BlobStore, Chunk, Replay, Result, Store, StoreError, replay};
@@ -62,6 +62,7 @@ impl ReplayJob {
             Self::Take(replay, transfer, chunk) => (replay, transfer, chunk),
             Self::Abandon(staging) => return replay::discard_staged(&*staging).map(|()| None),
         };
+        close_until_confirmed(store)?;
         let from = (replay.wanted(), transfer);
         let progress = match replay.take(store, &chunk) {
             Ok(true) => RestoreProgress::Finished,

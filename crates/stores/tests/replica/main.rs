@@ -7,6 +7,7 @@ mod readers;
 mod refill;
 mod replay;
 mod seeding;
+mod sql;
 mod world;
 
 use std::collections::BTreeSet;

@@ -650,6 +650,52 @@ fn nor_when_a_save_is_reported_before_the_apply_that_it_covers() {
     assert_ne!(world.status(me).log_check, LogCheck::Confirmed);
 }
 
+/// The last fold that SQL is shown in the next seconds.
+fn shown_to_sql(world: &mut ReplicaWorld, me: Peer) -> Option<u64> {
+    let shown = (0..5_000).filter_map(|_| {
+        world.run_for(1);
+        let store = &world.copies[&me].store;
+        (store.is_disputed() == Some(false)).then(|| store.applied().fold.0)
+    });
+    shown.max()
+}
+
+#[test]
+fn sql_is_shown_a_spooled_checkpoint_only_if_the_log_has_it() {
+    for is_lost in [true, false] {
+        let (mut world, me, _) = lagging(StoreKind::Kv, u64::MAX);
+        world.stuck = vec![JobClass::Apply];
+        world.until(|it| it.copies[&me].jobs.iter().any(|job| job.job_class() == JobClass::Apply));
+        world.stuck.clear();
+        world.copies.retain(|copy, _| *copy == me);
+        if is_lost {
+            world.feed.records.truncate(300);
+            world.feed.base = Index(300);
+        }
+        world.closed_to_sql.entry(me).or_default();
+        world.start(me);
+        let (shown, head) = (shown_to_sql(&mut world, me), world.feed.records.len() as u64);
+        assert_eq!(world.status(me).seedings, 1);
+        assert!(if is_lost { shown <= Some(head) } else { shown == Some(head) }, "{shown:?}");
+    }
+}
+
+#[test]
+fn sql_is_shown_a_spooled_feed_only_if_the_log_has_it() {
+    for is_lost in [true, false] {
+        let (mut world, me, _) = restored();
+        world.copies.retain(|copy, _| *copy == me);
+        if is_lost {
+            world.feed.records.truncate(world.status(me).applied.fold.0 as usize);
+        }
+        world.feed.base = Index::ZERO;
+        world.closed_to_sql.entry(me).or_default();
+        world.start(me);
+        let (shown, head) = (shown_to_sql(&mut world, me), world.feed.records.len() as u64);
+        assert!(if is_lost { shown <= Some(head) } else { shown == Some(head) }, "{shown:?}");
+    }
+}
+
 #[test]
 fn every_kind_catches_up_after_random_crashes_damage_and_full_disks() {
     for (seed, kind) in (0..8).zip(StoreKind::ALL.into_iter().cycle()) {

@@ -2,6 +2,7 @@
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
+use std::sync::atomic::AtomicBool;
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -25,6 +26,8 @@ use meridian_stores::{
 };
 use rand::{RngExt, SeedableRng};
 use rand_pcg::Pcg64Mcg;
+
+use crate::sql::SqlStore;
 
 pub(crate) const GATEWAY: Peer = Peer::Gateway { region: Region(0), number: 0 };
 
@@ -151,6 +154,8 @@ pub(crate) struct ReplicaWorld {
     pub(crate) tuning: Tuning,
     pub(crate) cluster: Cluster,
     pub(crate) disks: BTreeMap<Peer, MemoryDisk>,
+    /// The copies that SQL reads from their next start, and whether each is closed to it.
+    pub(crate) closed_to_sql: BTreeMap<Peer, Arc<AtomicBool>>,
     stripes: BTreeMap<Peer, Publisher>,
     /// Indexes into `sent`, by arrival time.
     in_flight: BTreeMap<Instant, Vec<usize>>,
@@ -184,6 +189,7 @@ impl ReplicaWorld {
             tuning: Tuning::tiny(),
             cluster,
             disks: BTreeMap::new(),
+            closed_to_sql: BTreeMap::new(),
             in_flight: BTreeMap::new(),
             rng: Pcg64Mcg::seed_from_u64(seed),
         };
@@ -197,7 +203,10 @@ impl ReplicaWorld {
         let spec = StoreSpec::new(&self.cluster, kind, shard, self.tuning);
         let memory = self.disks.entry(me).or_default().clone();
         let disk = Medium::Memory(&memory);
-        let store = meridian_stores::open(&spec, disk).unwrap();
+        let mut store = meridian_stores::open(&spec, disk).unwrap();
+        if let Some(is_closed) = self.closed_to_sql.get(&me).cloned() {
+            store = Arc::new(SqlStore { inner: store, is_closed });
+        }
         let recipes = Recipes::new(|recipe| {
             let entity = |number| (Key::from(format!("imported/{number}")), changes(number));
             recipe.parse().map(|count| (0..count).map(entity).collect::<BTreeMap<_, _>>())
