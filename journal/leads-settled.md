@@ -111,3 +111,5 @@ Only those that could lose data or give a wrong answer. "By reading" means that 
 | `reshard` goes ahead beside diverged stores, and deletes them | Reproduced and fixed | [change-deletes-a-diverged-store](bugs/change-deletes-a-diverged-store.md) |
 | A stalled drain is put off for the whole of `--repair-after` | Fixed | [stalled-drain-waits-for-days](bugs/stalled-drain-waits-for-days.md) |
 | `reshard --abandon` deleted no folder, after every disk had filled while they were being made | Seen with an archive; they have no stamp, and so no data | [abandoned-archive-keeps-a-disk-full](bugs/abandoned-archive-keeps-a-disk-full.md#cost) |
+| SQL could show a spooled checkpoint of a lost branch. | Reproduced, and fixed. | [seeded-sql-shows-lost-writes](bugs/seeded-sql-shows-lost-writes.md) |
+| A restore may wait for ever if its one staged copy dies while it seeds the others. | Reproduced, and fixed in part. | [half-seeded-archives-strand-a-restore](bugs/half-seeded-archives-strand-a-restore.md) |

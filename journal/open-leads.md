@@ -17,6 +17,7 @@ Independent tests of the fixes left these. Each comes from reading the code, unl
 
 ## From the first reports on 0.2.0
 - Verdicts beside a conflict window that is bounded by weight, across a hub's restart; screens that trimmed early, and then a blackout; searches in transactions through restored regions and moved hubs.
-- A copy in PostgreSQL keeps its spool beside its folder. If the cluster is put back while that holds a whole checkpoint, SQL could show the lost branch until the stripe disputes it. Nor does a move delete the spool.
+- A copy in PostgreSQL keeps its spool beside its folder, and a move does not delete it.
+- A copy in PostgreSQL that applies a spooled feed of a lost branch may mark a sound shard as disputed, which closes SQL until that one restarts.
 - Each retry of a store's move takes one of its shard's 256 numbers in that region. Once they are used up, the move waits in silence.
-- A restore stages on one copy only. If that dies for good while it seeds the others, the command may wait for ever.
+- An archive whose donor is lost before its first whole object is empty, but may not stop seeding. If every copy is such, `restore` may send the backup again and again, until one restarts.

@@ -131,7 +131,8 @@ async fn until_built(
         }
         ask_to_save(&polled, restore.at).await;
         let shards = cluster.shards(StoreKind::Archive);
-        for_shards(shards.filter(|shard| is_unstaged(&polled, *shard)), &stage).await?;
+        let is_unstaged = |shard: &Shard| Stall::of(&polled, *shard) == Some(Stall::Unstaged);
+        for_shards(shards.filter(is_unstaged), &stage).await?;
         tokio::time::sleep(4 * POLL).await;
     }
 }
@@ -285,14 +286,29 @@ async fn stage(
     reading.await?
 }
 
-/// Whether every copy has come to the entry without the history, as after a restart.
-fn is_unstaged(polled: &ClusterStatus, shard: Shard) -> bool {
-    let is_stuck = |store: &StoreStatus| {
-        let has_no_source = store.lacks_donor || store.activity == StoreActivity::Stranded;
-        has_no_source && store.applied.position == Position::ZERO
-    };
-    let mut copies = polled.copies(StoreKind::Archive, shard).peekable();
-    copies.peek().is_some() && copies.all(|(_, store)| is_stuck(store))
+/// Why no copy of a shard of the archive will get the history from another.
+#[derive(Debug, PartialEq, Eq)]
+enum Stall {
+    /// One is empty, as after a restart. It can take the backup, and seed the others.
+    Unstaged,
+    /// Each has a part of it, from a copy that has gone, and so takes no backup.
+    HalfSeeded,
+}
+
+impl Stall {
+    fn of(polled: &ClusterStatus, shard: Shard) -> Option<Self> {
+        Self::among(&Vec::from_iter(polled.copies(StoreKind::Archive, shard).map(|it| it.1)))
+    }
+
+    fn among(copies: &[&StoreStatus]) -> Option<Self> {
+        let is_empty = |store: &&StoreStatus| store.applied.position == Position::ZERO;
+        let is_stuck = |store: &&StoreStatus| {
+            let has_no_source = store.lacks_donor || store.activity == StoreActivity::Stranded;
+            has_no_source && (is_empty(store) || store.applied.destination().is_some())
+        };
+        let stall = if copies.iter().any(is_empty) { Self::Unstaged } else { Self::HalfSeeded };
+        (!copies.is_empty() && copies.iter().all(is_stuck)).then_some(stall)
+    }
 }
 
 /// A store that does not hear this is asked again.
@@ -334,5 +350,53 @@ fn unbuilt(polled: &ClusterStatus, restore: Restore, progress: Progress<'_>) -> 
             sentences.push(format!("{role} does not answer"));
         }
     }
+    for shard in cluster.shards(StoreKind::Archive) {
+        if Stall::of(polled, shard) == Some(Stall::HalfSeeded) {
+            sentences.push(format!(
+                "each copy of archive/{} that answers has only a part of the history: start the one \
+                 that was seeding them, or start any with an empty folder",
+                shard.0
+            ));
+        }
+    }
     (sentences.join("; "), is_needed)
+}
+
+#[cfg(test)]
+mod tests {
+    use meridian_model::FoldNumber;
+    use meridian_protocol::records::Watermark;
+    use meridian_protocol::status::LogCheck;
+
+    use super::*;
+
+    fn without_donor(applied: Watermark) -> StoreStatus {
+        StoreStatus {
+            applied,
+            saved: applied,
+            activity: StoreActivity::Seeding,
+            waiting: 0,
+            seedings: 0,
+            log_check: LogCheck::Confirmed,
+            lacks_donor: true,
+            refilled: false,
+            continues_in_log: false,
+            unread_for: None,
+            compaction_blocked: None,
+        }
+    }
+
+    #[test]
+    fn an_empty_archive_is_sent_the_backup_again_beside_half_seeded_ones() {
+        let end = Watermark { fold: FoldNumber(7), position: Position(90), ..Watermark::default() };
+        let [empty, half, whole] =
+            [Watermark::default(), Watermark::midway(Position(40), end), end].map(without_donor);
+        let seeding = StoreStatus { lacks_donor: false, ..half.clone() };
+        assert_eq!(Stall::among(&[&empty, &half, &half]), Some(Stall::Unstaged));
+        assert_eq!(Stall::among(&[&empty]), Some(Stall::Unstaged));
+        assert_eq!(Stall::among(&[&half, &half]), Some(Stall::HalfSeeded));
+        assert_eq!(Stall::among(&[&empty, &seeding]), None);
+        assert_eq!(Stall::among(&[&empty, &whole]), None);
+        assert_eq!(Stall::among(&[]), None);
+    }
 }

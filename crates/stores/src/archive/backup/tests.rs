@@ -140,6 +140,24 @@ fn any_shards_restore_into_any_others_with_the_histories_of_any_position() {
 }
 
 #[test]
+#[should_panic(expected = "it takes no backup")]
+fn a_half_seeded_archive_takes_the_backup_again() {
+    let (folder, spec) = (tempfile::tempdir().unwrap(), spec(0, 1));
+    write_backup(folder.path(), 1, 9);
+    let backup = open(folder.path()).unwrap();
+    let restore = restore_of(&backup, Position(9_040));
+    let donor = restored(&backup, restore, &spec);
+    let mut checkpoint = donor.checkpoint_after(Position::ZERO).unwrap().unwrap();
+    let half = crate::open(&spec, Medium::Memory(&MemoryDisk::default())).unwrap();
+    while half.applied().destination().is_none() {
+        half.restore(&checkpoint.next_chunk().unwrap()).unwrap();
+    }
+    let mut send = |chunk| Ok(half.stage(restore.history, &chunk)?);
+    let wanted = (spec.buckets, restore.history.through);
+    backup.send(wanted, &spec.tuning, &mut send).expect("it takes no backup");
+}
+
+#[test]
 fn a_backup_gives_no_position_or_time_that_it_does_not_cover() {
     let folder = tempfile::tempdir().unwrap();
     write_backup(folder.path(), 1, 3);
