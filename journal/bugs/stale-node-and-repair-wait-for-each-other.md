@@ -1,14 +1,19 @@
-# A stale node and the removal of a dead hub's node wait for each other
+# A stale node and a repair waited for each other
+
+## Who found it
+An independent test of the fixes to the configuration. [One of them](later-configuration-spreads.md#two-such-hubs) had caused it.
 
 ## How it showed
-An independent test of the fixes removed two of a region's first three hubs' machines while another node was down, and killed the third. Once that other node had started, `node replace` of the dead machine never ended. It ended when the node was stopped again.
+Two of a region's first three hubs had moved, and the third's machine died. A node started from an old disk. `node replace` of the dead machine then stayed at `draining`.
 
 ## Cause
-The stale node [believes no new hub](later-configuration-spreads.md) until every hub that it knew has answered, or has been removed. A move's drain waits until every node that answers has the new configuration, so the dead one is never removed.
+The stale node believes no new hub until the dead one has been removed. A drain waits for every node that reports to have its version.
 
-## Not fixed yet
-Taking a silent node that is only leaving for gone would end the wait, in one line of `crates/steward/src/news.rs`. But it would let more configurations that a restore has lost return, and one of those can delete history.
-Letting a drain pass a stale node needs a proof that such a node cannot hear the old holder. Neither was built.
+## Fix
+A node that doubts the new hubs gives them no report, so it counts as absent, as a paused node does.
 
 ## Test
-`a_stale_node_believes_the_new_hubs_while_the_last_one_that_it_knew_is_being_removed`, in `crates/steward/src/agent_tests.rs`, is expected to fail.
+[`agent_tests.rs`](../../crates/steward/src/agent_tests.rs): `a_node_that_doubts_the_new_hubs_gives_them_no_report`.
+
+## Cost
+If its doubt lasts a minute, its own roles are rebuilt elsewhere.

@@ -417,12 +417,12 @@ def test_a_frozen_server_is_left_for_the_next_in_the_url(small, tables, stack, t
     assert tables.at(client.write(update("b").set(n=2))) == {"a": {"n": 1}, "b": {"n": 2}}
 
 
-def test_a_cluster_is_founded_and_restored_while_its_database_is_down(small, stack, tmp_path):
+def test_a_cluster_is_founded_and_restored_while_its_database_is_down(stack, tmp_path):
     with Cluster.alone(tmp_path / "old") as old:
         old.run("write", "a", "n=1")
         old.run("backup", "--to", tmp_path / "backup")
     nowhere = f"postgresql://nobody@127.0.0.1:{stack.enter_context(Port()).number}/none"
-    new = small(tmp_path / "new", stack, nowhere)
+    new = Small(tmp_path / "new", stack, nowhere)
     new.describe(new.nodes)
     for node in new.main, *new.sql:
         stack.enter_context(node)

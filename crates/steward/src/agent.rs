@@ -97,6 +97,8 @@ pub struct Agent {
     witnesses: Witnesses,
     /// When the last [doubtful](News::Doubtful) configuration came, and why that waited.
     awaited: (Instant, Vec<String>),
+    /// Whether one has come since the node last adopted any.
+    doubts_new_hubs: bool,
     impasses: Vec<Impasse>,
     confirmation: Confirmation,
     is_confirmed: bool,
@@ -118,6 +120,7 @@ impl Agent {
             version: Version::default(),
             witnesses: Witnesses::default(),
             awaited: (now, Vec::new()),
+            doubts_new_hubs: false,
             impasses: Vec::new(),
             confirmation: Confirmation::default(),
             is_confirmed: false,
@@ -145,6 +148,7 @@ impl Agent {
         // The last polls may have been of the version that it has adopted since.
         if std::mem::replace(&mut self.version, cluster.version()) != cluster.version() {
             self.awaited.1.clear();
+            self.doubts_new_hubs = false;
             self.confirm(cluster, effects);
         }
         let own = NodeReport {
@@ -255,13 +259,20 @@ impl Agent {
                     }
                     News::Doubtful(version, awaited) => {
                         self.ask_known_hubs(now, cluster, version, effects);
-                        self.awaited = (now, awaited);
+                        (self.awaited, self.doubts_new_hubs) = ((now, awaited), true);
                     }
                     News::None => {}
                 }
             }
             NodeMessage::Amend(amendment) => {
                 effects.extend(self.hub(cluster).map(|hub| AgentEffect::Amend(hub, amendment)));
+            }
+            // A move waits for every node that reports to have its version. This one may be waiting for
+            // that very move, to remove a dead node, so it lets itself be taken for absent.
+            NodeMessage::Poll { version, .. }
+                if self.doubts_new_hubs && version > cluster.version() =>
+            {
+                effects.push(AgentEffect::Send(from, NodeMessage::Has(cluster.version())));
             }
             NodeMessage::Poll { boot, asked, version, attestation } => {
                 self.last_polled = now;

@@ -165,6 +165,21 @@ fn two_new_hubs_are_not_believed_against_all_those_that_were_put_back() {
     assert_eq!(put_back.cluster.retention(), None, "it took the lost configuration");
 }
 
+/// Its old version would hold up every move, and so the removal that it may be waiting for.
+#[test]
+fn a_node_that_doubts_the_new_hubs_gives_them_no_report() {
+    let (moved, mut stale) = (with_two_hubs_moved(), TestNode::new(2, &founded()));
+    let mut reports_to = |from, theirs: &Cluster| {
+        stale.hear(from, NodeMessage::of(theirs));
+        let sent = stale.poll(from, theirs, Attestation::Unknown);
+        sent.iter().any(|it| matches!(it, AgentEffect::Send(_, NodeMessage::Report { .. })))
+    };
+    assert!(!reports_to(SPARE, &moved));
+    assert!(reports_to(0, &founded()));
+    reports_to(0, &moved);
+    assert!(reports_to(SPARE + 1, &moved));
+}
+
 /// A second later, both new hubs send it again.
 fn hear_the_new_hubs(node: &mut TestNode, theirs: &Cluster) {
     node.now = node.now + Duration::from_secs(1);
