@@ -25,6 +25,11 @@ Only those that could lose data or give a wrong answer. "By reading" means that 
 | `init` or `node add` puts a shard's copies in one zone. | Reproduced for `node add`, and fixed. `status` names such shards. | [node-add-gathers-copies-in-one-zone](bugs/node-add-gathers-copies-in-one-zone.md) |
 | A reused id gets `unknown`. | Reproduced. | [reused-id-gets-unknown](bugs/reused-id-gets-unknown.md) |
 | A read over an hour old meets a dropped tombstone. | Reproduced: `expired`, and no wrong commit. | [old-read-of-a-removed-value-expires](bugs/old-read-of-a-removed-value-expires.md) |
+| Verdicts beside a window that is bounded by weight, through kills and rebuilds. | Held, in 11,727 verdicts. No rebase of a hub was seen. | An independent test, on real processes. |
+| Screens that trimmed early, and then a blackout. | Held, in ten blackouts and 15,639 verdicts. The trimming was inferred from folders' sizes. | The same. |
+| Searches in transactions, through restored and rebuilt regions and moved hubs. | Held, in 10,312 verdicts. | The same. |
+| Tokens with prefixes in `from` writes; reads over gRPC. | Held, in 4,559 verdicts. | The same. |
+| Reads and searches over an hour old, after reshards and seedings. | Held, in 1,655 such verdicts. | The same. |
 | A JSON array, pandas' default JSON, a repeated key of a map or an object, two unnamed columns, a bad row's say in the types. | Each gets a message now. | Run on the command line. |
 | A two-level Parquet list. | It imports as one list. | `a_two_level_parquet_list_is_one_list` |
 | A 32-bit 12.3 becomes 12.300000190734863. | Ruled out: that is its exact value. | Run on the command line. |

@@ -9,14 +9,18 @@ Independent tests of the fixes left these. Each comes from reading the code, unl
 - A gateway that restarts in a restored cluster, and hears only a hub that has yet to reach the restore, takes the log for empty once that hub has stood still for a second or is cut off. It may then run a `regional` resend with no stamp.
 - A store whose node is down from before its log is put back, until after its role has moved, is never compared with the log. Its folder goes, though it may have the only copy of acked writes.
 - `reshard` puts both copies of a new shard in one zone if the other zones' nodes are silent, lack room or have no store.
+- With `replicas = 1`, a node that was put back believes a hub from a lost change at once.
+- Seen: two sound backups of a trimmed archive of two shards restored other histories than their cluster had. They may only begin at other positions.
 
 ## These could stop progress
+- One passing error in reading a backup may drop its `is_verified` for good.
+- Seen once: `restore` succeeded, with no warning, while two of three copies of the archive were down.
+- On starved cores, one region's stripes reached terms 42 and 50 with no node killed.
 - `find_in_stream` is denied for a transaction with only `from` writes, if the token has prefixes. `node add --postgres` asks the database from the operator's machine, where `localhost` may be another.
 - Seen once: an upgraded stream with no copy left is not rebuilt while the archives run 0.2.0, and `status` says to bring a node back.
 - An `init --found` that is killed after the bootstrap leaves a file with no `edition` at edition 1, and a second run does not finish that.
 
 ## From the first reports on 0.2.0
-- Verdicts beside a conflict window that is bounded by weight, across a hub's restart; screens that trimmed early, and then a blackout; searches in transactions through restored regions and moved hubs.
 - A copy in PostgreSQL keeps its spool beside its folder, and a move does not delete it.
 - A copy in PostgreSQL that applies a spooled feed of a lost branch may mark a sound shard as disputed, which closes SQL until that one restarts.
 - Each retry of a store's move takes one of its shard's 256 numbers in that region. Once they are used up, the move waits in silence.

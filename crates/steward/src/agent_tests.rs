@@ -256,9 +256,9 @@ fn new_hubs_are_not_believed_while_the_machines_that_they_replaced_have_yet_to_b
     assert_eq!(put_back.cluster.retention(), None, "it took the lost configuration");
 }
 
-// Known issue: stale-node-and-repair-wait-for-each-other.
+// Known issue: stale-node-waits-for-a-removal.
 #[test]
-#[should_panic(expected = "it keeps the removal waiting")]
+#[should_panic(expected = "it waits for the removal")]
 fn a_stale_node_believes_the_new_hubs_while_the_last_one_that_it_knew_is_being_removed() {
     let [name, api, peer, region] = ["stale", "stale:1", "stale:2", "east"].map(String::from);
     let admit = Change::Admit(NodeConfig { name, api, peer, region, ..Default::default() }.into());
@@ -270,5 +270,5 @@ fn a_stale_node_believes_the_new_hubs_while_the_last_one_that_it_knew_is_being_r
     (0..60).for_each(|_| hear_the_new_hubs(&mut stale, &latest));
     let said = Vec::from_iter(stale.agent.impasses().iter().map(ToString::to_string));
     assert!(said.iter().all(|it| it.contains("until east-3 has answered")), "{said:?}");
-    assert_eq!(stale.cluster.version(), latest.version(), "it keeps the removal waiting");
+    assert_eq!(stale.cluster.version(), latest.version(), "it waits for the removal");
 }
