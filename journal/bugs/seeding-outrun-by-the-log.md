@@ -39,7 +39,7 @@ With no room at all, the feed was given up too, and in the simulator's seed 6500
 An independent review found three faults in the first spool:
 
 - With a checkpoint that fitted only once, the feed took the room that the store still needed, and the disk filled. That
-  feed is now given up if it takes any room, and finds no more.
+  feed is now given up if it [takes room](little-room-is-worse-than-none.md), and finds no more.
 - A store applies nothing on a full disk, so its spool kept the disk full for ever, and the logs on it. It is now deleted then.
 - A damaged segment made the copy forget that the records before it had come from the spool. If the log had lost those, the
   copy applied them and still counted as confirmed. The segments that have been read are now kept until they are saved.

@@ -184,9 +184,11 @@ impl Spooler {
         self.is_full && !self.has_last_chunk
     }
 
-    /// Whether any of the feed is on the disk. What has found no room there waits in memory.
-    pub(super) fn has_written_feed(&self) -> bool {
-        !self.feed.is_empty()
+    /// Whether more of the feed is on the disk than has found no room there, and waits in memory.
+    /// Giving up any less would free too little to help the store.
+    pub(super) fn is_feed_mostly_written(&self) -> bool {
+        let waiting = self.unwritten.as_ref().map_or(0, |unwritten| unwritten.bytes);
+        self.feed.iter().map(|segment| segment.bytes).sum::<u64>() > waiting as u64
     }
 
     /// The last record that has arrived, if the feed goes through the spool.

@@ -264,7 +264,19 @@ fn and_though_it_has_no_room_to_spool() {
     outrun_the_log(world);
 }
 
-fn outrun_the_log(mut world: ReplicaWorld) {
+#[test]
+fn or_room_for_only_the_first_few_records() {
+    let mut world = stranded(0, &FAR);
+    (world.room, world.chunk_time) = (120, Duration::from_millis(50));
+    world.start(ME);
+    world.until(|world| chunks_from(world, FAR[0]) > 40);
+    world.write(1);
+    world.until(|world| !spooled_feed(world, ME).is_empty());
+    assert_eq!(outrun_the_log(world), 1, "it gave up the feed, and was seeded again");
+}
+
+/// Returns how many seedings it took.
+fn outrun_the_log(mut world: ReplicaWorld) -> u64 {
     // The link carries some fifty times as much as is written, and the log is kept for 3 s.
     world.chunk_time = Duration::from_millis(50);
     for _ in 0..60 {
@@ -272,7 +284,7 @@ fn outrun_the_log(mut world: ReplicaWorld) {
         world.feed.base = world.feed.base.max(Index(world.feed.records.len() as u64 - 15));
         world.run_for(1_000);
         if world.status(ME).applied.position == world.feed.position {
-            return;
+            return world.status(ME).seedings;
         }
     }
     panic!("it never caught up, in {} whole seedings", world.status(ME).seedings);
