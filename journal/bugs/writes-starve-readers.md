@@ -30,9 +30,12 @@ but a pause now holds until its calls have gone (`a_write_that_comes_as_the_paus
 
 A reader needs a gap of its round trip, and more. Where that is a second, the gap would let any reader stop other clients' writes for longer than promise 23 allows. So there the two promises conflict, and the writers win.
 
-In full, and not yet checked by a second reader: let the reader be a round trip R from two regions that are near each other and write the attribute with `global` acks.
+In full: let the reader be a round trip R from two regions that are near each other and write the attribute with `global` acks.
 Its snapshot P left them R/2 before it read, and its transaction reaches them R/2 after it was sent. No write of the attribute may be ordered between the two (promise 6), and none may be acked before it has its position (promise 1).
-So a write that is sent just after P waits R, or is refused until then. From R = 1 s that breaks promise 23, whatever the design. Between 0.5 and 1 s this proves nothing: our pause of 0.8 s must also cover the attempt that is already on its way.
+So a write that is sent just after P waits R, or is refused until then. Above R = 1 s that breaks promise 23. Between 0.5 and 1 s this proves nothing: our pause of 0.8 s must also cover the attempt that is already on its way.
+
+A second reader found two premises missing. Promise 11 is needed, or a position could be reserved for the reader, and later writes acked at once. So is the rule that no clock decides a verdict, or a lease could halve the wait.
+With both it holds, but only above 1 s and for `global` acks. The test is at exactly 1 s, so this stays a bug.
 
 Writes to a `from` target are not paused, since only the certifier knows their entity.
 
