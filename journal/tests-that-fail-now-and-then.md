@@ -78,3 +78,10 @@ So a slower machine could use up the tests' minute, which is another likely caus
 | 32 | beside builds and a sweep | 15, mostly at their timeouts | 233 |
 | 32 | a third of its cores in other use | 0 | 125 |
 | 11 | beside builds | 0 | 133 |
+
+## A subscriber on its publisher's server
+
+`test_a_logical_subscriber_refuses_until_it_has_both_tables` once waited five minutes for its own `ALTER TABLE`. The test was wrong: it kept the publisher and the subscriber in one PostgreSQL server.
+A table's first copy locks the table, and then makes a slot, which waits for every open transaction on the publisher's server. The `ALTER TABLE` was one of those, and was waiting for the lock.
+One of those waits goes through a socket, so PostgreSQL sees no deadlock. With no Meridian at all, a loop of `ALTER TABLE` hung at its second statement in one server, and ran 538 in two.
+The subscriber now has a server of its own, and the assertions are the same.

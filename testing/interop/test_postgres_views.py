@@ -28,6 +28,17 @@ def test_a_view_that_is_dropped_comes_back(
         eventually("SQL goes on", partial(has_reached, tables, write(cluster)))
 
 
+def publisher_and_subscriber(stack: ExitStack) -> tuple[Tables, Tables]:
+    """Each has its own server. In one, a table's first copy waits for every open transaction,
+    while it holds a lock that one of those may be waiting for."""
+    source, copy = (Tables(stack.enter_context(Postgres())) for _ in range(2))
+    source.query("ALTER SYSTEM SET wal_level = logical")
+    copy.query("ALTER SYSTEM SET wal_retrieve_retry_interval = 100")
+    for tables in source, copy:
+        tables.postgres.restart()
+    return source, copy
+
+
 def subscribe(source: Tables, copy: Tables, published: str, first: str = "SELECT") -> None:
     """The subscriber runs `first` once it has the schema."""
     programs = postgres_programs()
@@ -42,17 +53,14 @@ def subscribe(source: Tables, copy: Tables, published: str, first: str = "SELECT
 
 def test_a_logical_subscriber_refuses_until_it_has_both_tables(tmp_path: Path) -> None:
     with ExitStack() as stack:
-        postgres = stack.enter_context(Postgres())
-        source, copy = Tables(postgres), Tables(postgres)
-        source.query("ALTER SYSTEM SET wal_level = logical")
-        source.query("ALTER SYSTEM SET wal_retrieve_retry_interval = 100")
-        postgres.restart()
+        source, copy = publisher_and_subscriber(stack)
         cluster = Small(tmp_path, stack, source.url).found().grow()
         source.at(write(cluster))
         hold_back = "ALTER TABLE meridian.versions ADD CONSTRAINT held_back CHECK (false)"
         subscribe(source, copy, "ALL TABLES", hold_back)
         eventually("it has `shards`", lambda: write(cluster) and has_reached(copy, 1))
-        with pytest.raises(psycopg.Error, match="no position"), postgres.connect(copy.url) as it:
+        connection = copy.postgres.connect(copy.url)
+        with connection as it, pytest.raises(psycopg.Error, match="no position"):
             it.execute(COUNT)
         copy.query("ALTER TABLE meridian.versions DROP CONSTRAINT held_back")
         eventually("it has both", lambda: write(cluster) and copy.query(COUNT) == (1,))
@@ -63,10 +71,7 @@ def test_a_logical_subscriber_mixes_no_dropped_table_with_its_successor(
     tmp_path: Path, published: str
 ) -> None:
     with ExitStack() as stack:
-        postgres = stack.enter_context(Postgres())
-        source, copy = Tables(postgres), Tables(postgres)
-        source.query("ALTER SYSTEM SET wal_level = logical")
-        postgres.restart()
+        source, copy = publisher_and_subscriber(stack)
         cluster = Small(tmp_path, stack, source.url).found().grow()
         source.at(write(cluster))
         subscribe(source, copy, published)
