@@ -365,7 +365,13 @@ mod tests {
     fn a_log_that_was_founded_with_its_date_ahead_is_in_doubt_from_its_start() {
         let end = 2 * WEEK;
         for last in [end - 9, end + 9] {
-            assert_doubted(WEEK + 9, &spans([WEEK..=end, end - 19..=last]));
+            let spans = spans([WEEK..=end, end - 19..=last]);
+            assert_doubted(WEEK + 9, &spans);
+            assert_eq!(
+                spans.iter().map(|it| it[1]).max(),
+                Some(end),
+                "the doubt ends with the lead"
+            );
         }
         let later_outage = [WEEK..=end, end - 19..=3 * WEEK, 3 * WEEK + 21..=3 * WEEK + 30];
         assert_doubted(WEEK + 9, &spans(later_outage));
