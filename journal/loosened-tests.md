@@ -42,6 +42,5 @@ Second readers found these less strict. None has been put back yet.
 | `snapshots_of_a_stopped_region_lose_no_ack…` | That the region acks with no operator. It now vouches, since a restarted region waits for a new record to be folded. |
 | `a_survivor_that_goes_back_a_release_is_sponsored` | A node that was killed, which still waits. |
 | `a_check_finds_that_a_shard_with_no_checksum…` | A backup that began before the reshard. That case is still expected to fail, under another name. |
-| `a_log_that_was_founded_with_its_date_ahead…`, for `a_date_that_was_ahead_with_no_leap…` | Where the doubt ends. |
 | the audit's upgrade | A timed first roll, onto folders that only the old build has written; and a second upgrade with shards down. |
 | `test_misread_files.py` | That two kinds of title, and a range index as the key, import with no option. They are now refused. |
