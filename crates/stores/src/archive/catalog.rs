@@ -70,6 +70,9 @@ pub(super) struct Catalog {
     pages: Vec<FileRef>,
     /// How many of the objects are listed in pages.
     paged: usize,
+    /// How many of the first pages have yet to be read, and why. Their objects are not in `objects`,
+    /// so it can only be added to and committed.
+    unread: Option<(usize, String)>,
 }
 
 pub(super) enum FileSlot {
@@ -138,6 +141,17 @@ pub(super) struct ManifestPage {
     objects: Vec<Arc<ObjectMeta>>,
 }
 
+fn objects_in(blobs: &dyn BlobStore, pages: &[FileRef]) -> Result<Vec<Arc<ObjectMeta>>> {
+    let mut objects = Vec::new();
+    for file in pages {
+        let page = file.read_next(blobs, &mut FileRef::default(), usize::MAX)?;
+        let page: ManifestPage =
+            serde_json::from_slice(&page).map_err(|why| damaged(&file.path, why))?;
+        objects.extend(page.objects);
+    }
+    Ok(objects)
+}
+
 fn json(value: &impl Serialize) -> Vec<u8> {
     serde_json::to_vec(value).expect("a manifest is plain JSON")
 }
@@ -149,15 +163,25 @@ impl Catalog {
 
     /// Reads the manifest, given the size of each file on the blob store.
     pub(super) fn load(blobs: &dyn BlobStore, sizes: &BTreeMap<String, u64>) -> Result<Self> {
+        let catalog = Self::load_to_extend(blobs, sizes)?;
+        catalog.require_whole().map(|()| catalog)
+    }
+
+    /// The same, but it leaves the pages unread if the server refuses one.
+    pub(super) fn load_to_extend(
+        blobs: &dyn BlobStore,
+        sizes: &BTreeMap<String, u64>,
+    ) -> Result<Self> {
         let size = sizes.get(MANIFEST).ok_or_else(|| damaged(MANIFEST, "it is missing"))?;
         let manifest = ArchiveManifest::parse(&blobs.read(MANIFEST, 0..*size)?)?;
-        let mut objects = Vec::new();
-        for file in &manifest.pages {
-            let page = file.read_next(blobs, &mut FileRef::default(), usize::MAX)?;
-            let page: ManifestPage =
-                serde_json::from_slice(&page).map_err(|why| damaged(&file.path, why))?;
-            objects.extend(page.objects);
-        }
+        // Only a page gives the next row group's number, if an import has filled them exactly.
+        let has_groups = !(manifest.objects.is_empty() && manifest.index.is_empty());
+        let (objects, unread) = match objects_in(blobs, &manifest.pages) {
+            Err(StoreError::Unreadable(why)) if has_groups => {
+                (Vec::new(), Some((manifest.pages.len(), why)))
+            }
+            read => (read?, None),
+        };
         let runs = manifest.index.into_iter().map(|run| PostingRun::open(blobs, run).map(Arc::new));
         let catalog = Self {
             mark: manifest.saved,
@@ -170,6 +194,7 @@ impl Catalog {
             pages: manifest.pages,
             paged: objects.len(),
             objects: [objects, manifest.objects].concat(),
+            unread,
         };
         for FileRef { path, bytes, .. } in catalog.files() {
             match sizes.get(path) {
@@ -180,6 +205,22 @@ impl Catalog {
             }
         }
         Ok(catalog)
+    }
+
+    pub(super) fn is_whole(&self) -> bool {
+        self.unread.is_none()
+    }
+
+    pub(super) fn require_whole(&self) -> Result<()> {
+        self.unread.as_ref().map_or(Ok(()), |(_, why)| Err(StoreError::Unreadable(why.clone())))
+    }
+
+    pub(super) fn read_pages(&mut self, blobs: &dyn BlobStore) -> Result<()> {
+        let unread = self.unread.as_ref().map_or(0, |(count, _)| *count);
+        let oldest = objects_in(blobs, &self.pages[..unread])?;
+        (self.paged, self.unread) = (self.paged + oldest.len(), None);
+        self.objects.splice(..0, oldest);
+        Ok(())
     }
 
     /// Makes this the catalog that a restart will find.
@@ -253,12 +294,14 @@ impl Catalog {
     }
 
     pub(super) fn replace_first_objects(&mut self, count: usize, with: &[Arc<ObjectMeta>]) {
+        assert!(self.is_whole(), "the objects of unread pages would be lost");
         self.objects.splice(..count, with.iter().cloned());
         (self.pages, self.paged) = (Vec::new(), 0);
     }
 
     /// Of every write that it has ever had.
     pub(super) fn checksum(&self) -> WritesChecksum {
+        assert!(self.is_whole(), "it would leave out the objects of unread pages");
         self.forgotten.writes + self.objects.iter().map(|it| it.writes).sum::<WritesChecksum>()
     }
 

@@ -87,6 +87,11 @@ impl Compaction {
     pub(super) fn step(&mut self, archive: &Archive, retention: Option<Duration>) -> Result<bool> {
         // Holding the catalog keeps its files from being deleted.
         let Some(catalog) = lock(&archive.live).current.clone() else { return Ok(false) };
+        if !catalog.is_whole() {
+            archive.amend(|catalog| catalog.read_pages(&*archive.blobs))?;
+            lock(&archive.live).wants_save = true;
+            return Ok(true);
+        }
         if let Some(merge) = self.merges.step(&*archive.blobs, archive.sizes, &catalog)? {
             return archive.amend(|catalog| catalog.replace_runs(merge)).map(|()| true);
         }

@@ -135,8 +135,8 @@ struct ArchiveState {
     save_began: LogTime,
     unsaved_bytes: usize,
     imported: bool,
-    /// Since the last save began. Another is then due.
-    has_trimmed: bool,
+    /// A trim has ended since the last save began, or that save lacks some of the manifest's pages.
+    wants_save: bool,
     /// A whole backup, which waits for its entry in the log.
     staged: Option<(RestoredHistory, Arc<Catalog>)>,
 }
@@ -144,7 +144,9 @@ struct ArchiveState {
 impl ArchiveState {
     fn new(saved: Arc<Catalog>, serving: bool) -> Self {
         let (applied, time, current) = (saved.mark, saved.time, serving.then(|| saved.clone()));
-        Self { saved, current, applied, time, save_began: time, ..Self::default() }
+        // A compaction follows each save, and tries the pages again.
+        let wants_save = !saved.is_whole();
+        Self { saved, current, wants_save, applied, time, save_began: time, ..Self::default() }
     }
 }
 
@@ -168,6 +170,10 @@ impl ArchiveWriter {
     ) -> Result<()> {
         let mut orphans = BTreeSet::from_iter(paths.filter(|path| is_in_a_folder(path)));
         let in_use: Vec<_> = self.published.iter().filter_map(Weak::upgrade).collect();
+        // A page that has not been read may list any object.
+        if !in_use.iter().all(|catalog| catalog.is_whole()) {
+            orphans.retain(|path| !path.starts_with(object::FOLDER));
+        }
         let staging = self.staging.iter().map(|(_, it)| it);
         let incoming = self.incoming.iter().chain(staging).map(|it| &it.catalog);
         for file in in_use.iter().map(Arc::as_ref).chain(incoming).flat_map(Catalog::files) {
@@ -245,7 +251,8 @@ impl Archive {
             Catalog::default().commit(&*blobs, sizes)?;
             files = blobs.list("")?;
         }
-        let live = ArchiveState::new(writer.publish(Catalog::load(&*blobs, &files)?), true);
+        let catalog = Catalog::load_to_extend(&*blobs, &files)?;
+        let live = ArchiveState::new(writer.publish(catalog), true);
         writer.remove_all_orphans(&*blobs)?;
         let oldest = live.saved.objects.first().map(|object| &object.file.path);
         if oldest.is_some_and(|path| !path.contains(object::SUBFOLDER))
@@ -288,10 +295,10 @@ impl Archive {
         });
     }
 
-    /// `None` during an import or a restore.
+    /// `None` during an import or a restore, and while it has unread pages.
     fn saved_catalog(&self) -> Option<Arc<Catalog>> {
         let live = lock(&self.live);
-        live.current.is_some().then(|| Arc::clone(&live.saved))
+        (live.current.is_some() && live.saved.is_whole()).then(|| Arc::clone(&live.saved))
     }
 
     fn export(&self) -> Option<ArchiveExport> {
@@ -306,6 +313,7 @@ impl Archive {
     ) -> Result<ArchiveRestore> {
         writer.staging = None;
         let saved = Arc::clone(&lock(&self.live).saved);
+        saved.require_whole()?;
         match prefix {
             Some((position, _)) if position != saved.mark.position => {
                 Err(StoreError::BadCheckpoint)
@@ -391,7 +399,7 @@ impl Store for Archive {
 
     fn save_urgency(&self) -> SaveUrgency {
         let live = lock(&self.live);
-        let is_urgent = live.imported || live.has_trimmed;
+        let is_urgent = live.imported || live.wants_save;
         self.spec.tuning.urgency(live.unsaved_bytes, live.time - live.save_began, is_urgent)
     }
 
@@ -405,7 +413,7 @@ impl Store for Archive {
         // A full archive applies nothing until this save ends, so no apply would hurry it.
         self.pace_writes(&live, self.spec.tuning.full_bytes());
         (live.save_began, live.unsaved_bytes, live.imported) = (live.time, 0, false);
-        live.has_trimmed = false;
+        live.wants_save = false;
         let (cut, dates) = (live.unsaved.cut(), live.unsaved_dates.clone());
         drop(live);
 
@@ -439,6 +447,7 @@ impl Store for Archive {
         let live = lock(&self.live);
         let catalog = live.current.clone().filter(|_| at <= live.applied.position);
         let (catalog, unsaved) = (catalog.ok_or(QueryError::Unavailable)?, live.unsaved.clone());
+        catalog.require_whole()?;
         if let Query::PositionAt(date) = *query
             && let Some(position) = date_index::position_among(&live.unsaved_dates, date)
             && position >= catalog.forgotten.through

@@ -13,7 +13,7 @@ use object_store::{
 };
 
 use super::*;
-use crate::{AnswerError, AnswerResult, MANIFEST, Store, Tuning, common, lock};
+use crate::{AnswerError, AnswerResult, MANIFEST, SaveUrgency, Store, Tuning, common, lock};
 
 #[derive(Debug, Default)]
 struct FaultyServer {
@@ -320,14 +320,33 @@ fn an_index_file_that_is_refused_at_the_opening_fails_only_the_work_that_needs_i
     assert_eq!(history_length(&*archive, "shipment/1"), Ok(4));
 }
 
-// Known issue: cold-file-stops-the-archive.
 #[test]
-#[should_panic(expected = "Unreadable")]
 fn an_archive_opens_though_a_page_of_its_manifest_is_refused() {
-    let server = Arc::<FaultyServer>::default();
-    save(&*open(&server.folder()), 9).unwrap();
-    *lock(&server.refused) = Some("pages/");
-    open(&server.folder());
+    // With eight, every object is in a page.
+    for saves in [8, 9] {
+        let server = Arc::<FaultyServer>::default();
+        save(&*open(&server.folder()), saves).unwrap();
+        *lock(&server.refused) = Some("pages/00000000-");
+        let mut archive = open(&server.folder());
+        assert_eq!(archive.save_urgency(), SaveUrgency::Due, "so `status` soon names the file");
+        for nth in 0..10 {
+            assert!(matches!(save(&*archive, 1), Err(StoreError::Unreadable(_))), "its compaction");
+            if nth == 4 {
+                archive = open(&server.folder());
+            }
+        }
+        let refused = history_length(&*archive, "shipment/1");
+        assert!(matches!(refused, Err(AnswerError::Store(StoreError::Unreadable(_)))));
+        assert!(archive.checkpoint().unwrap().is_none(), "it would lack the oldest objects");
+
+        *lock(&server.refused) = None;
+        while archive.compact(None).unwrap() {}
+        assert_eq!(history_length(&*archive, "shipment/1"), Ok(saves + 10));
+        save(&*archive, 5).unwrap();
+        assert!(archive.checkpoint().unwrap().is_some());
+        assert_intact(&server.folder(), saves as u64 + 15);
+        assert_eq!(history_length(&*open(&server.folder()), "shipment/1"), Ok(saves + 15));
+    }
 }
 
 #[test]

@@ -28,7 +28,9 @@ pub enum Continuation {
 impl ShardWriter {
     /// Makes an empty shard if there is none.
     pub fn open(location: &Location, spec: &StoreSpec) -> Result<Self> {
-        location.open_archive(spec).map(Self)
+        let archive = location.open_archive(spec)?;
+        lock(&archive.live).saved.require_whole()?;
+        Ok(Self(archive))
     }
 
     pub fn saved(&self) -> Watermark {

@@ -124,7 +124,7 @@ impl Trim {
         }
         archive.amend(|catalog| self.commit(catalog, index))?;
         // Or a restart, or a replay into new shards, would bring back what queries have seen forgotten.
-        lock(&archive.live).has_trimmed = true;
+        lock(&archive.live).wants_save = true;
         Ok(true)
     }
 
