@@ -183,6 +183,7 @@ impl Supervisor {
             return self.make_room_to_close().await;
         }
         self.delete_other_lanes().await?;
+        self.delete_spools().await?;
         let (cluster, folder) = (self.admin.cluster(), Arc::clone(&self.folder));
         let (editions, index) = (cluster.editions(), self.admin.index);
         let resources = resources(&cluster, index, self.cores, &folder);
@@ -213,6 +214,17 @@ impl Supervisor {
             folder.role_folders(&cluster, index)
         };
         self.note_leftovers(spawn_blocking(make_room).await?);
+        Ok(())
+    }
+
+    /// No steward is asked, and nothing waits for the deletion.
+    async fn delete_spools(&self) -> Result<()> {
+        let (cluster, index) = (self.admin.cluster(), self.admin.index);
+        let [folder, same] = [&self.folder; 2].map(Arc::clone);
+        let roles = spawn_blocking(move || folder.discard_spools(&cluster.nodes()[index])).await?;
+        if !roles.is_empty() {
+            spawn_blocking(move || same.delete_discarded(|it| roles.contains(&it)));
+        }
         Ok(())
     }
 

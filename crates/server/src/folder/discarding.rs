@@ -1,24 +1,43 @@
 //! Deletes the folders of roles that have left a node. A folder that will not go never stops the node.
 
 use std::io::ErrorKind;
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 use std::{fs, io};
 
-use meridian_model::cluster::RoleName;
+use meridian_model::cluster::{NodeConfig, RoleName};
 use meridian_model::{Cluster, StoreKind};
 use meridian_storage::volume::{FileSystem, Volume};
 
+use super::disputes::is_disputed;
 use super::{NodeFolder, folder_name};
 
 /// A folder is given this extension before it is deleted, so that no role ever finds half of it. If an
 /// earlier one is left, the extension is repeated.
 const DISCARDED: &str = "discarded";
 
+/// A copy on S3 or in PostgreSQL has no folder. It is seeded through ones with these extensions.
+pub(crate) const SPOOL: &str = "spool";
+pub(crate) const LANDING: &str = "landing";
+
 impl NodeFolder {
     /// Only renames the folder, which is quick. Follow it with [`Self::delete_discarded`].
     pub(crate) fn discard(&self, role: RoleName) -> io::Result<()> {
-        let path = self.path.join(folder_name(role));
-        let mut unused = path.with_added_extension(DISCARDED);
+        self.discard_as(role, &self.path.join(folder_name(role)))
+    }
+
+    /// The same for what copies on S3 or in PostgreSQL have left here, which can all be fetched again.
+    /// Every role that `node` does not have must have stopped. Returns those that had any.
+    pub(crate) fn discard_spools(&self, node: &NodeConfig) -> Vec<RoleName> {
+        let found = [SPOOL, LANDING].into_iter().flat_map(|extension| {
+            let folders = self.folders_named_as_roles(&format!(".{extension}"));
+            folders.into_iter().filter(|(_, path)| path.extension().is_some())
+        });
+        let unused = found.filter(|(role, path)| !node.roles.contains(role) && !is_disputed(path));
+        unused.filter_map(|(role, path)| self.discard_as(role, &path).ok().map(|()| role)).collect()
+    }
+
+    fn discard_as(&self, role: RoleName, path: &Path) -> io::Result<()> {
+        let mut unused = self.path.join(folder_name(role)).with_added_extension(DISCARDED);
         while unused.symlink_metadata().is_ok() {
             unused.add_extension(DISCARDED);
         }
@@ -68,8 +87,6 @@ fn unless_gone(outcome: io::Result<()>) -> io::Result<()> {
 
 #[cfg(test)]
 mod tests {
-    use std::path::Path;
-
     use meridian_model::ClusterId;
     use meridian_model::cluster::{Change, ClusterFile, SetPlan};
 

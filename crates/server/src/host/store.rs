@@ -24,6 +24,7 @@ use tokio::runtime::Handle;
 use super::role::{HostedRole, RoleHost};
 use super::scrub::Scrubber;
 use crate::executors::cpu_time;
+use crate::folder::discarding::{LANDING, SPOOL};
 use crate::folder::disputes::note_dispute;
 use crate::inbox::InboxItem;
 
@@ -69,7 +70,7 @@ impl HostedRole for HostedStore {
         let spec = StoreSpec::new(&host.cluster(), kind, shard, tuning);
         let store = match (&host.archive, &host.postgres) {
             (Some(folder), _) => meridian_stores::open_archive(&spec, folder.open()?)?,
-            (None, Some(shard)) => shard.open(&spec, boot, &host.dir.with_extension("landing"))?,
+            (None, Some(shard)) => shard.open(&spec, boot, &host.dir.with_extension(LANDING))?,
             (None, None) => meridian_stores::open(&spec, Medium::Folder(&host.dir))?,
         };
         let (spool, recipes, now) = (open_spool(host)?, host.recipes.clone(), host.clock.now());
@@ -188,7 +189,7 @@ fn open_spool(host: &RoleHost) -> Result<meridian_stores::Spool, StoreError> {
     let space = Arc::clone(&host.space);
     let room = move || space.status().free_bytes.saturating_sub(2 * space.reserve());
     let is_local = host.postgres.is_none() && host.archive.is_none();
-    let folder = if is_local { host.dir.join("spool") } else { host.dir.with_extension("spool") };
+    let folder = if is_local { host.dir.join("spool") } else { host.dir.with_extension(SPOOL) };
     meridian_stores::Spool::open(Medium::Folder(&folder), room)
 }
 
