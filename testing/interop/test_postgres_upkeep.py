@@ -191,6 +191,24 @@ def test_a_node_that_keeps_a_copy_is_replaced(tables, stack, tmp_path, is_dead):
     eventually("the cluster is healthy", cluster.is_healthy)
 
 
+@pytest.mark.parametrize("is_down", [False, True])
+def test_a_copy_that_leaves_a_node_takes_its_spool_along(tables, stack, tmp_path, is_down):
+    cluster = Small(tmp_path, stack, tables.url).found().grow()
+    tables.at(write(cluster))
+    eventually("the cluster is healthy", cluster.is_healthy)
+    folder = cluster.dir / "sql-0"
+    if is_down:
+        cluster.sql[0].kill()
+    for name in ["kv-1.spool", "kv-1.landing"] if is_down else ["kv-0.spool", "kv-0.landing"]:
+        (folder / name).mkdir(exist_ok=True)
+        (folder / name / "9000-9001.feed").write_text("left by a seeding")
+    if is_down:
+        cluster.sql[0].start()
+    else:
+        cluster.run("node", "remove", "sql-0")
+    eventually("they are deleted", lambda: not [*folder.glob("*/*.feed")])
+
+
 def test_a_removed_node_that_hears_nobody_leaves_its_heirs_row_alone(tables, stack, tmp_path):
     cluster = Small(tmp_path, stack, tables.url).found().grow()
     tables.at(write(cluster))
@@ -314,22 +332,28 @@ def test_a_backend_that_waits_for_a_lock_is_kept(tables, stack, tmp_path):
     assert not cluster.sql[0].logged("neither runs a statement")
 
 
-@open_bug("pg-hung-backend", "the copy still waits")
 def test_a_backend_that_hangs_inside_a_statement_is_left(tables, stack, tmp_path):
-    """A waiting writer opens one session in each timeout, to see whether the server is alive."""
-
-    def sessions():
-        mine = "SELECT sessions FROM pg_stat_database WHERE datname = current_database()"
-        return watcher.execute(mine).fetchone()[0]
-
-    def has_moved():
-        return watcher.execute(f"SELECT FROM meridian.progress WHERE position >= {last}").rowcount
-
-    cluster = Small(tmp_path, stack, f"{tables.url}?connect_timeout=8").found().grow()
+    cluster = Small(tmp_path, stack, f"{tables.url}?connect_timeout=2").found().grow()
     tables.at(write(cluster))
-    watcher, writers = block_writers(tables, stack, cluster)
+    holder, writers = block_writers(tables, stack, cluster)
     freeze(stack, writers)
-    watcher.execute("COMMIT")
-    before, last = sessions(), write(cluster)
-    eventually("it moves or sticks", lambda: has_moved() or sessions() > before + 6)
-    assert has_moved(), "the copy still waits"
+    holder.execute("COMMIT")
+    tables.at(write(cluster))
+
+
+@open_bug("pg-hung-backend", "the copy still waits")
+def test_so_is_one_that_has_locked_its_shards_row(tables, stack, tmp_path):
+    cluster = Small(tmp_path, stack, f"{tables.url}?connect_timeout=2").found().grow()
+    tables.at(write(cluster))
+    holder = stack.enter_context(tables.postgres.connect(tables.url))
+    holder.execute("BEGIN; SELECT FROM meridian.versions FOR SHARE")
+    last = write(cluster)
+    waiting = f"SELECT pid {SESSIONS} AND {holder.info.backend_pid} = ANY (pg_blocking_pids(pid))"
+    [writer] = eventually("a writer waits", lambda: tables.query(waiting))
+    freeze(stack, [writer])
+    holder.execute("COMMIT")
+
+    def is_named():
+        return any(it.logged(f"behind the processes [{writer}]") for it in cluster.sql)
+
+    assert follows(tables, last, is_named), "the copy still waits"

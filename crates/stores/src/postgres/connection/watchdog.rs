@@ -13,9 +13,12 @@ use crate::postgres::address::PgHost;
 
 /// An aggregate gives a row even if the backend has gone. Inside a transaction, it may be reading a
 /// large statement from a slow link, so it has as long as the server gives a silent writer.
+/// One that waits for a lock behind nobody has been given it, and has not woken.
 const ACTIVITY: &str = "SELECT
-        count(*) FILTER (WHERE wait_event_type IS DISTINCT FROM 'Client'
-            OR (state <> 'idle' AND state_change > now() - interval '60s')) = 0 AS is_idle,
+        count(*) FILTER (WHERE CASE wait_event_type
+            WHEN 'Client' THEN state <> 'idle' AND state_change > now() - interval '60s'
+            WHEN 'Lock' THEN pg_blocking_pids(pid) <> '{}'
+            ELSE true END) = 0 AS is_idle,
         pg_blocking_pids($1) AS blockers
     FROM pg_stat_activity WHERE pid = $1";
 
@@ -35,8 +38,8 @@ pub(super) async fn hung(host: &PgHost, backend: i32) -> anyhow::Error {
     }
 }
 
-/// Whether the backend is known to have gone, or to be waiting for its client. Fails if the server
-/// is frozen, and takes even a refusal for life.
+/// Whether the backend is known to have gone, or to be waiting for its client or for nobody. Fails if
+/// the server is frozen, and takes even a refusal for life.
 async fn is_idle(host: &PgHost, backend: i32) -> Result<bool> {
     let is_timeout = |error: &io::Error| error.kind() == io::ErrorKind::TimedOut;
     let (client, _socket) = match host.connect().await {
