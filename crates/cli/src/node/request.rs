@@ -1,6 +1,7 @@
 //! What an operator has asked for, and the changes that are still needed to bring it about.
 
 use std::collections::BTreeMap;
+use std::net::{ToSocketAddrs, UdpSocket};
 
 use anyhow::{Context, Result, ensure};
 use meridian_admin::ClusterStatus;
@@ -113,7 +114,8 @@ impl NodeRequest {
             return Ok(());
         };
         let Some(copy) = planned.hosted_by(node).next() else { return Ok(()) };
-        let why = PgShard::of(planned, copy)?.and_then(|it| it.other_owner());
+        let is_here = is_this_machines(&planned.nodes()[node].peer);
+        let why = PgShard::of(planned, copy)?.and_then(|it| it.other_owner(is_here));
         why.map_or(Ok(()), |why| Err(anyhow::Error::msg(why)))
     }
 
@@ -122,6 +124,11 @@ impl NodeRequest {
         self.newcomers.iter().any(|node| node.name == *name(it.to))
             || self.leaver.iter().chain(&self.kept).any(|node| node == name(it.from))
     }
+}
+
+/// Only a machine's own addresses can be bound. Nothing is sent.
+fn is_this_machines(address: &str) -> bool {
+    address.to_socket_addrs().into_iter().flatten().any(|it| UdpSocket::bind((it.ip(), 0)).is_ok())
 }
 
 pub(super) fn number_of(cluster: &Cluster, name: &str) -> Result<usize> {

@@ -2,6 +2,7 @@
 //! covers each host's whole handshake.
 
 use std::io;
+use std::net::IpAddr;
 use std::path::PathBuf;
 use std::sync::Arc;
 use std::time::Duration;
@@ -125,6 +126,18 @@ fn without_hosts(all: &Config) -> Config {
 impl PgHost {
     pub(super) fn timeout(&self) -> Duration {
         self.config.get_connect_timeout().copied().unwrap_or(TIMEOUT)
+    }
+
+    /// Whether each machine takes its name to mean itself.
+    pub(super) fn is_loopback(&self) -> bool {
+        let is_loopback = |host: &Host| match host {
+            Host::Tcp(name) => {
+                name == "localhost" || name.parse().is_ok_and(|it: IpAddr| it.is_loopback())
+            }
+            Host::Unix(_) => true,
+        };
+        let address = self.config.get_hostaddrs().first();
+        address.map_or_else(|| self.config.get_hosts().iter().any(is_loopback), IpAddr::is_loopback)
     }
 
     pub(super) fn names_schema(&self) -> bool {

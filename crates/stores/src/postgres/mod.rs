@@ -101,8 +101,12 @@ impl PgShard {
         write::begin_claim(&PgLease::new(self, BootId(0))).map(drop)
     }
 
-    /// Why the copy would be refused its schema. `None` also if the database cannot be asked.
-    pub fn other_owner(&self) -> Option<String> {
+    /// Why the copy would be refused its schema. `None` also if the database cannot be asked, as when
+    /// it is on the `localhost` of a node that is not on this machine.
+    pub fn other_owner(&self, is_node_here: bool) -> Option<String> {
+        if !is_node_here && self.database.iter().any(|host| host.is_loopback()) {
+            return None;
+        }
         write::other_owner(&mut PgConnection::open(&self.database).ok()?, self).ok()?
     }
 

@@ -336,6 +336,14 @@ fn a_disputed_copy_stays_closed_to_sql_through_a_restart() {
     assert_eq!(recover(&mut harness, &disk), 30);
 }
 
+#[test]
+fn a_local_server_is_not_asked_about_the_schema_of_a_node_on_another_machine() {
+    let (_, disk, _) = running();
+    disk.sql(&format!("{UNSEEN}; UPDATE shards SET node = 'another'"));
+    assert!(disk.shard().other_owner(true).unwrap().contains("kept by another"));
+    assert_eq!(disk.shard().other_owner(false), None);
+}
+
 /// An empty shard. The second is only a row, as that of a node that is down would be.
 fn beside_a_stopped_shard(stopped_at: u64) -> (StoreDisk, Arc<dyn Store>) {
     let disk = StoreDisk::real();
@@ -376,6 +384,20 @@ fn nor_does_it_once_this_shard_has_been_seeded_past_that_one() {
         apply_three_folds_of_two_entries(&*store);
         assert_eq!(disk.sql("TABLE progress"), shown, "no fold ends at 3");
     }
+}
+
+/// As it does while it applies its spool, which the log may have lost.
+#[test]
+fn a_shard_that_applies_folds_while_it_is_disputed_judges_no_other_by_them() {
+    let (disk, store) = beside_a_stopped_shard(3);
+    store.set_disputed(true).unwrap();
+    apply_three_folds_of_two_entries(&*store);
+    assert_eq!(disk.sql("SELECT is_disputed FROM shards WHERE shard = 1"), "f");
+    store.set_disputed(false).unwrap();
+    apply_three_folds_of_two_entries(&*store);
+    assert_eq!(disk.sql("TABLE progress"), "", "3 may be on a lost branch");
+    disk.sql(&format!("{UNSEEN}; UPDATE shards SET position = 6 WHERE shard = 1"));
+    assert_eq!(disk.sql("TABLE progress"), "6");
 }
 
 #[test]
