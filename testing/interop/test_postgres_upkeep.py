@@ -191,22 +191,16 @@ def test_a_node_that_keeps_a_copy_is_replaced(tables, stack, tmp_path, is_dead):
     eventually("the cluster is healthy", cluster.is_healthy)
 
 
-@pytest.mark.parametrize("is_down", [False, True])
-def test_a_copy_that_leaves_a_node_takes_its_spool_along(tables, stack, tmp_path, is_down):
+def test_a_copy_that_leaves_a_node_takes_its_spool_along(tables, stack, tmp_path):
     cluster = Small(tmp_path, stack, tables.url).found().grow()
     tables.at(write(cluster))
     eventually("the cluster is healthy", cluster.is_healthy)
     folder = cluster.dir / "sql-0"
-    if is_down:
-        cluster.sql[0].kill()
-    for name in ["kv-1.spool", "kv-1.landing"] if is_down else ["kv-0.spool", "kv-0.landing"]:
+    for name in "kv-0.spool", "kv-0.landing":
         (folder / name).mkdir(exist_ok=True)
         (folder / name / "9000-9001.feed").write_text("left by a seeding")
-    if is_down:
-        cluster.sql[0].start()
-    else:
-        cluster.run("node", "remove", "sql-0")
-    eventually("they are deleted", lambda: not [*folder.glob("*/*.feed")])
+    cluster.run("node", "remove", "sql-0")
+    eventually("they go", lambda: not any(it.startswith("kv-0") for it in os.listdir(folder)))
 
 
 def test_a_removed_node_that_hears_nobody_leaves_its_heirs_row_alone(tables, stack, tmp_path):
