@@ -118,3 +118,6 @@ Only those that could lose data or give a wrong answer. "By reading" means that 
 | `reshard --abandon` deleted no folder, after every disk had filled while they were being made | Seen with an archive; they have no stamp, and so no data | [abandoned-archive-keeps-a-disk-full](bugs/abandoned-archive-keeps-a-disk-full.md#cost) |
 | SQL could show a spooled checkpoint of a lost branch. | Reproduced, and fixed. | [seeded-sql-shows-lost-writes](bugs/seeded-sql-shows-lost-writes.md) |
 | A restore may wait for ever if its one staged copy dies while it seeds the others. | Reproduced, and fixed in part. | [half-seeded-archives-strand-a-restore](bugs/half-seeded-archives-strand-a-restore.md) |
+| A move does not delete the spool of a copy in PostgreSQL. | Reproduced, and fixed. | [spool-outlasts-its-copy](bugs/spool-outlasts-its-copy.md) |
+| A spooled feed of a lost branch may have a sound shard marked as disputed. | Reproduced on the store alone, and fixed. | [spooled-feed-disputes-a-sound-shard](bugs/spooled-feed-disputes-a-sound-shard.md) |
+| `node add --postgres` asks the operator's `localhost`. | Confirmed by reading, and fixed. | [other-spelling-stops-sql](bugs/other-spelling-stops-sql.md#another-machines-localhost) |

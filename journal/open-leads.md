@@ -21,12 +21,10 @@ Independent tests of the fixes left these. Each comes from reading the code, unl
 - One passing error in reading a backup may drop its `is_verified` for good.
 - Seen once: `restore` succeeded, with no warning, while two of three copies of the archive were down.
 - On starved cores, one region's stripes reached terms 42 and 50 with no node killed.
-- `find_in_stream` is denied for a transaction with only `from` writes, if the token has prefixes. `node add --postgres` asks the database from the operator's machine, where `localhost` may be another.
+- `find_in_stream` is denied for a transaction with only `from` writes, if the token has prefixes.
 - Seen once: an upgraded stream with no copy left is not rebuilt while the archives run 0.2.0, and `status` says to bring a node back.
 - An `init --found` that is killed after the bootstrap leaves a file with no `edition` at edition 1, and a second run does not finish that.
 
 ## From the first reports on 0.2.0
-- A copy in PostgreSQL keeps its spool beside its folder, and a move does not delete it.
-- A copy in PostgreSQL that applies a spooled feed of a lost branch may mark a sound shard as disputed, which closes SQL until that one restarts.
 - Each retry of a store's move takes one of its shard's 256 numbers in that region. Once they are used up, the move waits in silence.
 - An archive whose donor is lost before its first whole object is empty, but may not stop seeding. If every copy is such, `restore` may send the backup again and again, until one restarts.

@@ -14,3 +14,8 @@ The command asks the database whose schema it is, and refuses before it changes 
 
 ## Cost
 The command tries one connection to the database. If it cannot connect, it waits as before, and the new node's log says whose the schema is.
+
+## Another machine's `localhost`
+The command asked its own machine's server, which could have it refuse a schema that was free on the node's. It now asks a loopback address or a socket file only if the node's address is this machine's too.
+The test is `a_local_server_is_not_asked_about_the_schema_of_a_node_on_another_machine`, in `crates/stores/tests/postgres/meddling.rs`.
+Two nodes of a region whose URLs are the same text are still taken to share a schema. Name each one's own host.

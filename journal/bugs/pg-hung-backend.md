@@ -16,6 +16,12 @@ A backend that waits for a lock is kept, and the node logs the processes ahead o
 ## Cost
 A statement of about 4 MiB must cross the link [within a minute](slow-link-stops-sql.md).
 
+## One that hangs in a wait for a lock
+The server gives it the lock, but it never wakes, so it still says that it waits, behind nobody. That too now counts at two probes in a row.
+The test is `test_a_backend_that_hangs_inside_a_statement_is_left`. It costs nothing.
+
 ## What is left
-One that hangs inside a statement looks like one that is slow. Leaving it would seldom help: a writer in a transaction has the lock on the shard's row, which only that process can give up, and it heeds no `pg_terminate_backend`. The new claim would wait behind it.
-`test_a_backend_that_hangs_inside_a_statement_is_left` is expected to fail.
+Leaving was tried on a writer that had locked its shard's row. The node leaves it, but the new claim waits behind it, and the node logs its process id. Only that process can give up its locks, and it heeds no `pg_terminate_backend`.
+Nor would a claim without that lock help: the process also has the rows of `versions` that it has updated, and may yet commit. Only killing it on the server ends that.
+One that hangs while it computes, or reads its disk, still looks like one that is slow.
+`test_so_is_one_that_has_locked_its_shards_row` is expected to fail.
