@@ -30,6 +30,8 @@ Each has its old limit back, and its looser twin is deleted.
 | The audit's upgrade | The old test was wrong. As strict otherwise. | Promise 19 needs a copy of each shard, so a timed roll leaves one up. One scenario now rolls each way in both forms, and CI runs it. |
 | The audit's `gaps_are_invalid` | The old check was wrong. As strict otherwise. | A gap may be short, but it always ends at a multiple of 4,096. So `invalid` is wrong unless such a multiple lies after the guess, and no later than the next known position. A planted breach holds the check to that. |
 | The outside audit's bound, through jumps of the date | **Not as strict.** | It would not see a stall that spans several jumps: [date-step-restarts](bugs/date-step-restarts.md). |
+| `test_misread_files.py`: two titles with `Week,12,` | The old test was wrong. | Above `id,kg,note`, that line has the very form of the row `a,1,`, and taking it for a title [lost rows](bugs/rows-above-a-gap-are-skipped.md). The file has two readings. Both titles are tested again, to be refused and then to import with the option that the message names. |
+| `test_misread_files.py`: a range index as the key | The old test was wrong. | A file that another tool has sorted keeps the same range, and [gave each entity another's values](bugs/sorted-parquet-swaps-keys.md). Nothing in it shows the sort, so it has two readings. 0.2.0 refused it too. |
 | The simulator's probe | The old test was wrong. As strict. | A forgotten id gets `too_old`. Only plans that forget take a new one, within the same deadline. |
 | The simulator's operator | The old rule was wrong. As strict. | An overtaken successor has missed a registered boot, so it has no vote. It is not excused if it looks empty. |
 
@@ -43,4 +45,3 @@ Second readers found these less strict. None has been put back yet.
 | `a_survivor_that_goes_back_a_release_is_sponsored` | A node that was killed, which still waits. |
 | `a_check_finds_that_a_shard_with_no_checksum…` | A backup that began before the reshard. That case is still expected to fail, under another name. |
 | the audit's upgrade | A timed first roll, onto folders that only the old build has written; and a second upgrade with shards down. |
-| `test_misread_files.py` | That two kinds of title, and a range index as the key, import with no option. They are now refused. |

@@ -13,4 +13,4 @@ A line that an empty row sets apart is a title if it has text where the first ro
 `testing/interop/test_misread_files.py`, `test_nor_does_one_that_is_set_apart_and_unlike_a_row`.
 
 ## Cost
-It is a guess, with a note. Rows above a gap are still skipped if every one has such text, as `NA` is.
+It is a guess, with a note. It took `NA` for such text, and [was narrowed](row-with-a-placeholder-is-skipped.md).

@@ -13,4 +13,4 @@ No reading counts that leaves a tab inside an unquoted name. If two delimiters a
 `testing/interop/test_misread_files.py`, `test_commas_in_a_name_do_not_divide_a_file_of_tabs`, and the cases `two-delimiters` and `key-between-a-names-commas`.
 
 ## Cost
-A name with a tab in it must be quoted.
+A name with a tab in it must be quoted, [if a row has one too](tab-padded-csv-is-refused.md).

@@ -159,6 +159,25 @@ def test_rows_above_the_header_are_refused(load: Importer, text: str) -> None:
     assert "may be a row" in load.said
 
 
+@pytest.mark.parametrize("kg", ["NA", "#N/A", "null", "-", "007", "<5", "12 kg", "void", "light"])
+def test_so_is_one_above_a_gap_with_a_stand_in_for_its_number(load: Importer, kg: str) -> None:
+    assert load(f"a,{kg},\n\nid,kg,note\nz,3,x\ny,light,\n", "--null=void") == {}
+    assert "line 1 may be a row" in load.said
+
+
+def test_or_with_a_number_beside_its_text(load: Importer) -> None:
+    assert load("a,heavy,2\n\nid,kg,n\nz,3,1\n") == {} and "line 1 may be a row" in load.said
+
+
+@pytest.mark.parametrize("title", ["Depot,Oslo,\nWeek,12,\n,,", "Week,12,\n,,\nLoads,,"])
+def test_a_title_that_is_like_a_row_takes_the_option_that_is_named(
+    load: Importer, title: str
+) -> None:
+    text = f"{title}\nid,kg,note\na,1,\n"
+    assert load(text) == {} and "--header-line 4" in load.said
+    assert load(text, "--header-line=4") == {"a": {"kg": 1}}
+
+
 def test_a_spreadsheets_title_needs_no_option(load: Importer) -> None:
     for title in ["Loads,,", "Depot:,Oslo,\nWeek:,12,\n,,", "Week 12,,\n,,\nLoads,,", ",Weight,"]:
         assert load(f"{title}\nid,kg,note\na,1,\n") == {"a": {"kg": 1}}
@@ -169,6 +188,11 @@ def test_nor_does_one_that_is_set_apart_and_unlike_a_row(load: Importer, title: 
     assert load(f"{title}\n,,\nid,kg,note\na,1,\n") == {"a": {"kg": 1}}
 
 
+@pytest.mark.parametrize("date", ["2027-01-09", "09.01.2027", "1/9/27", "9 Jan 2027", "Q1 2027"])
+def test_nor_does_one_with_a_date(load: Importer, date: str) -> None:
+    assert load(f"Stock report,,{date}\n,,\nid,note,kg\na,,1\n") == {"a": {"kg": 1}}
+
+
 def test_a_footer_keeps_no_short_table_out(load: Importer) -> None:
     assert load("id,kg\na,1\n\nOrders\nConfidential\n") == {"a": {"kg": 1}}
 
@@ -176,6 +200,11 @@ def test_a_footer_keeps_no_short_table_out(load: Importer) -> None:
 @pytest.mark.parametrize("text", ["kg,\tid\n1,a\n", "id\t,kg\na,1\n"])
 def test_a_tab_beside_a_comma_is_padding(load: Importer, text: str) -> None:
     assert load(text) == {"a": {"kg": 1}}
+
+
+def test_a_tab_is_part_of_a_name_if_no_row_has_one(load: Importer) -> None:
+    assert load("id,net\tkg\na,1\n") == {"a": {"net\tkg": 1}}
+    assert load("id,net\tkg\na,1\nb,2\t\n") == {}
 
 
 def test_commas_in_a_name_do_not_divide_a_file_of_tabs(load: Importer) -> None:
@@ -296,6 +325,33 @@ def test_an_encoding_garbles_no_file_that_is_in_utf8(load: Importer) -> None:
     assert list(load("id,city\na,Oslo\n", *options)) == ["a", "b"]
 
 
+def test_nor_one_with_a_bad_byte_for_each_character(load: Importer) -> None:
+    text, option = "id,city\na,Zürich\n".encode(), "--encoding=windows-1252"
+    assert (load(text + b"b,Malm\xc3", option), load.status) == ({}, 1)
+    assert load(text + "b,Köln\nc,Malmö\n".encode("cp1252"), option)["c"] == {"city": "Malmö"}
+    assert "line 2 is read as windows-1252, but may be UTF-8" in load.said
+
+
+@pytest.mark.parametrize("encoding", ["utf-8", "utf-16"])
+def test_what_fills_a_files_end_is_no_part_of_a_cell(load: Importer, encoding: str) -> None:
+    for file, text in [
+        (Path("a.csv"), "id,kg\na,1"),
+        (Path("a.jsonl"), '{"id": "a", "kg": 1}'),
+    ]:
+        for tail in ["\x1a", "\r\n\x1a"]:
+            file.write_bytes((text + tail).encode(encoding))
+            assert (load(file), load.status) == ({"a": {"kg": 1}}, 0)
+        for tail in ["\0", "\n" + "\0" * 20_000, "\x1a\x1a", "\0\x1a"]:
+            file.write_bytes((text + tail).encode(encoding))
+            assert load(file) == {} and "ends in NUL or Ctrl-Z" in load.said
+
+
+@pytest.mark.parametrize("filler", ["\0", "\x1a"], ids=ord)
+def test_elsewhere_it_is_kept_with_a_note(load: Importer, filler: str) -> None:
+    assert load(f"id,s\na,{filler * 20_000}\n") == {"a": {"s": filler * 20_000}}
+    assert "line 2 has a NUL or Ctrl-Z" in load.said
+
+
 def test_every_row_of_a_transactional_attribute_is_in_the_history(load: Importer) -> None:
     load("id,status,holder\na,booked,\na,loaded,\na,held,c/1\na,delivered,c/2\n")
     pages = load.cluster.client().history(f"{load.last}a", latest=True)
@@ -348,6 +404,37 @@ def test_a_period_is_refused_and_a_long_decimal_is_noted(load: Importer) -> None
     duckdb.connect().execute("COPY (SELECT 'a' AS id, 12.5::DECIMAL AS kg) TO 'a.parquet'")
     assert load(Path("a.parquet")) == {"a": {"kg": "12.500"}}
     assert 'column "kg" is kept as text' in load.said
+
+
+def test_a_type_that_only_arrows_schema_names_keeps_its_meaning(load: Importer) -> None:
+    flags = pa.ExtensionArray.from_storage(pa.bool8(), pa.array([2, 0], pa.int8()))
+    found = load(pa.table({"id": [*"ab"], "is": flags}))
+    assert repr([row["is"] for row in found.values()]) == "[True, False]"
+    cents = pa.field("cents", pa.int64(), metadata={"ARROW:extension:name": "shop.money"})
+    schema = pa.schema([pa.field("id", pa.string()), cents])
+    assert load(pa.table([["a"], [600]], schema=schema)) == {"a": {"cents": 600}}
+    assert 'column "cents" has an extension type' in load.said
+
+
+POLARS_SCHEMA = (
+    "/////9cAAAAEAAAA8v///xQAAAAEAAEAAAAKAAsACAAKAAQA+P///wwAAAAIAAgAAAAEAAMAAABwAAAAOAAAAAQA"
+    "AACI////JAAAABAAAAAIAAAAAQIAAAAAAAD2////gAAAAAAABgAIAAQAAQAAAHUAAAC4////KAAAABAAAAAIAAAA"
+    "AQIAAAAAAAD0////gAAAAAEAAAAIAAkABAAIAAEAAABuAAAA7P///ywAAAAgAAAAGAAAAAEUAAAQABIABAAQABEA"
+    "CAAAAAwAAAAAAPz///8EAAQAAgAAAGlkAA=="
+)
+"""As polars 2.2 writes it for the columns `id`, `n` and `u`: String, Int128 and UInt128."""
+
+
+def test_an_integer_of_128_bits_is_an_integer(load: Importer) -> None:
+    def column(*numbers: int) -> pa.Array:
+        return pa.array([(it % 2**128).to_bytes(16, "little") for it in numbers], pa.binary(16))
+
+    table = pa.table({"id": [*"abc"], "n": column(-5, 2**63, 0), "u": column(2**40, 0, -1)})
+    with pq.ParquetWriter("a.parquet", table.schema, store_schema=False) as writer:
+        writer.write_table(table)
+        writer.add_key_value_metadata({"ARROW:schema": POLARS_SCHEMA})
+    assert (load(Path("a.parquet")), load.status) == ({"a": {"n": -5, "u": 2**40}}, 1)
+    assert f"{2**128 - 1} does not fit" in load.said
 
 
 def test_an_index_that_pandas_saves_as_a_range_is_a_column(load: Importer) -> None:

@@ -110,7 +110,10 @@ impl Survey<'_> {
     fn add(&mut self, path: &Path, columns: &mut IndexSet<String>) -> Result<Source> {
         let (options, mut in_folders) = (self.options, folders::columns(path)?);
         let ending = path.extension().unwrap_or_default().to_string_lossy().to_lowercase();
-        check_encoding(path, options.encoding.filter(|_| ending != "parquet"))?;
+        if let Some(note) = check_encoding(path, options.encoding.filter(|_| ending != "parquet"))?
+        {
+            self.note(format!("{}: {note}", path.display()));
+        }
         let (format, own) = match &*ending {
             "csv" | "tsv" | "txt" => {
                 let file = CsvFile::survey(path, self)?;

@@ -13,19 +13,27 @@ use super::source::RowResult;
 const CHUNK_BYTES: usize = 8 << 10;
 /// No UTF-8 has this byte.
 const MALFORMED: u8 = 0xff;
+/// DOS ends a text file with it.
+const CTRL_Z: u8 = 0x1a;
+/// These are left where a file was padded, or not wholly written.
+pub(super) const FILLERS: [u8; 2] = [0, CTRL_Z];
 
 pub(super) struct TextFile {
     file: BufReader<File>,
     /// `None` at the end of the file.
     decoder: Option<Decoder>,
     decoded: Cursor<Vec<u8>>,
+    /// A Ctrl-Z follows `decoded`, and is text only if more does.
+    holds_ctrl_z: bool,
+    ends_in_filler: bool,
 }
 
 impl TextFile {
     /// A byte-order mark overrules `encoding`.
     pub(super) fn open(path: &Path, encoding: Option<&'static Encoding>) -> io::Result<Self> {
         let decoder = Some(encoding.unwrap_or(UTF_8).new_decoder());
-        Ok(Self { file: BufReader::new(File::open(path)?), decoder, decoded: Cursor::default() })
+        let (file, decoded) = (BufReader::new(File::open(path)?), Cursor::default());
+        Ok(Self { file, decoder, decoded, holds_ctrl_z: false, ends_in_filler: false })
     }
 }
 
@@ -44,35 +52,64 @@ impl Read for TextFile {
                 _ => {}
             }
             self.file.consume(read);
+            if let Some(&last) = chunk.last() {
+                if std::mem::replace(&mut self.holds_ctrl_z, last == CTRL_Z) {
+                    chunk.insert(0, CTRL_Z);
+                }
+                chunk.pop_if(|it| *it == CTRL_Z);
+            }
+            self.ends_in_filler =
+                chunk.last().map_or(self.ends_in_filler, |it| FILLERS.contains(it));
             self.decoded = Cursor::new(chunk);
+        }
+        if self.decoder.is_none() && self.ends_in_filler {
+            return Err(io::Error::other(
+                "it ends in NUL or Ctrl-Z bytes, so it is not text, or is cut short, or is UTF-16 \
+                 with no byte-order mark and needs --encoding utf-16le; if they only pad it, remove them",
+            ));
         }
         self.decoded.read(buffer)
     }
 }
 
-/// One `encoding` is given for all the files, and would garble one that is in UTF-8.
-pub(super) fn check_encoding(path: &Path, encoding: Option<&'static Encoding>) -> Result<()> {
+/// One `encoding` is given for all the files, and would garble one that is in UTF-8. Returns a note
+/// if only a few of its lines may be.
+pub(super) fn check_encoding(
+    path: &Path,
+    encoding: Option<&'static Encoding>,
+) -> Result<Option<String>> {
     let Some(encoding) = encoding.filter(|it| *it != UTF_8 && it.is_ascii_compatible()) else {
-        return Ok(());
+        return Ok(None);
     };
     if Encoding::for_bom(BufReader::new(File::open(path)?).fill_buf()?).is_some() {
-        return Ok(());
+        return Ok(None);
     }
     // A file in another encoding has a valid character only by chance.
     let (mut valid, mut malformed) = (0_u64, 0);
-    for byte in BufReader::new(TextFile::open(path, None)?).bytes() {
+    let (mut line, mut at_line_start, mut first_valid_line) = (0_u64, (0, 0), None);
+    for byte in BufReader::new(TextFile::open(path, None)?.chain(&b"\n"[..])).bytes() {
         match byte? {
             MALFORMED => malformed += 1,
+            b'\n' => {
+                line += 1;
+                if valid > at_line_start.0 && malformed == at_line_start.1 {
+                    first_valid_line.get_or_insert(line);
+                }
+                at_line_start = (valid, malformed);
+            }
             byte => valid += u64::from(byte.leading_ones() > 1),
         }
     }
     ensure!(
-        valid <= malformed,
+        valid == 0 || valid < malformed,
         "most of it is UTF-8, which --encoding would garble; import it without that, or if it is \
          {} after all, save it as UTF-8 first",
         encoding.name()
     );
-    Ok(())
+    // Where a character takes two bytes, that chance is too high to mention.
+    Ok(first_valid_line.filter(|_| encoding.is_single_byte()).map(|line| {
+        format!("line {line} is read as {}, but may be UTF-8, which that garbles", encoding.name())
+    }))
 }
 
 pub(super) fn utf8(bytes: &[u8]) -> RowResult<&str> {

@@ -10,6 +10,7 @@ const LISTED_ROWS: usize = 10;
 /// The gravest comes first.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 pub(super) enum Doubt {
+    Filler,
     QuotedRows,
     HeaderNames,
     KeyName,
@@ -43,6 +44,9 @@ impl Doubts {
                 )
             };
             let note = match doubt {
+                Doubt::Filler => {
+                    format!("{first} has a NUL or Ctrl-Z, which is kept, but may be damage")
+                }
                 Doubt::QuotedRows => quotes("look like"),
                 Doubt::HeaderNames => format!("{first} has names of columns, but is read as a row"),
                 Doubt::KeyName => format!("{first} has the key's name, but is read as a row"),

@@ -19,6 +19,9 @@ const DELIMITERS: [u8; 4] = *b",;\t|";
 /// The header is looked for in this much of the file.
 const SAMPLE_BYTES: u64 = 2 << 20;
 const SAMPLE_RECORDS: usize = 100;
+/// What people and programs write in place of a number, in lower case and with only its letters.
+const PLACEHOLDERS: &str = "na nan nat nd ns null nil none missing unknown tbd tba x inf infinity \
+                            error value ref div num name";
 
 pub(super) struct Header {
     pub dialect: Dialect,
@@ -42,7 +45,7 @@ struct Candidate<'a> {
     dialect: Dialect,
     above: &'a [Record],
     record: &'a Record,
-    next: Option<&'a Record>,
+    below: &'a [Record],
 }
 
 impl Header {
@@ -52,7 +55,7 @@ impl Header {
         let samples: Vec<_> =
             DELIMITERS.iter().map(|it| Sample::new(&text, *it, options)).try_collect()?;
         let mut all = Vec::from_iter(samples.iter().flat_map(Sample::candidates));
-        all.retain(|it| !has_bare_tab(it.record));
+        all.retain(|it| !it.splits_a_file_of_tabs());
         if let Some(line) = options.header_line {
             all.retain(|it| it.record.line == line);
             ensure!(!all.is_empty(), "no row starts on line {line}, for --header-line");
@@ -91,7 +94,7 @@ impl Header {
                 options.no_key_among(&names(rival)?)
             );
         }
-        if let Some(row) = found.row_above(key) {
+        if let Some(row) = found.row_above(options) {
             bail!(
                 "line {} may be a row, but the header is line {line}; put the header first, or to \
                  skip what is above it, pass --header-line {line}",
@@ -236,8 +239,8 @@ impl Sample {
 
     fn candidates(&self) -> impl Iterator<Item = Candidate<'_>> {
         self.records.iter().enumerate().map(|(nth, record)| {
-            let (above, next) = (&self.records[..nth], self.records.get(nth + 1));
-            Candidate { dialect: self.dialect, above, record, next }
+            let (above, below) = (&self.records[..nth], &self.records[nth + 1..]);
+            Candidate { dialect: self.dialect, above, record, below }
         })
     }
 }
@@ -250,14 +253,15 @@ impl Candidate<'_> {
             && own < wider
             && (own == 1 || place_of(key, self.record) != Some(0))
             && (own == 1 || self.dialect.delimiter == header.dialect.delimiter)
-            && header.next.is_some_and(|row| row.cells.len() >= wider)
+            && header.below.first().is_some_and(|row| row.cells.len() >= wider)
     }
 
     /// A record above that may be the header of a table in which this one is a row.
     fn rival_above(&self, key: &[u8]) -> Option<&Record> {
         let mut as_wide = self.above.iter().filter(|it| it.width() >= self.record.width());
         let first = as_wide.next()?;
-        let is_set_apart = self.record.follows_gap && !self.next.is_some_and(|it| it.follows_gap);
+        let is_set_apart =
+            self.record.follows_gap && !self.below.first().is_some_and(|it| it.follows_gap);
         let is_title = is_set_apart
             && as_wide.next().is_none()
             && !labels(first).any(|cell| cell.eq_ignore_ascii_case(key));
@@ -265,7 +269,8 @@ impl Candidate<'_> {
     }
 
     /// A record above that would write a value if it were below, and is no title.
-    fn row_above(&self, key: &[u8]) -> Option<&Record> {
+    fn row_above(&self, options: &ImportOptions) -> Option<&Record> {
+        let key = options.key.as_bytes();
         let key_place = place_of(key, self.record)?;
         let after_gap = self.above.iter().chain([self.record]).rfind(|it| it.follows_gap);
         let rows = self.above.iter().filter(|it| {
@@ -274,7 +279,7 @@ impl Candidate<'_> {
                 && !is_blank(&it.cells[key_place])
                 && filled(it) > 1
                 && !it.cells[0].trim_ascii().ends_with(b":")
-                && !(is_set_apart && self.has_text_over_a_number(it, key_place))
+                && !(is_set_apart && self.is_unlike_the_rows(it, key_place, options))
         });
         match rows.exactly_one() {
             // A spreadsheet saves the title `Sorted by,id` with as many cells as the table has.
@@ -283,13 +288,48 @@ impl Candidate<'_> {
         }
     }
 
-    /// Whether a record above is unlike the table's first row, as `Depot,Oslo` is unlike `a,1`.
-    fn has_text_over_a_number(&self, above: &Record, key_place: usize) -> bool {
-        let is_text = |cell| utf8(cell).is_ok_and(types::is_text);
-        let pairs = labels(above).zip(self.next.into_iter().flat_map(labels)).enumerate();
-        let mut values = pairs.filter(|(at, (own, _))| *at != key_place && !own.is_empty());
-        values.any(|(_, (own, below))| is_text(own) && !below.is_empty() && !is_text(below))
+    /// Whether a record above has only words or dates where the table's first row has numbers, as
+    /// `Depot,Oslo` has above `a,1`.
+    fn is_unlike_the_rows(
+        &self,
+        above: &Record,
+        key_place: usize,
+        options: &ImportOptions,
+    ) -> bool {
+        let is_number =
+            |cell: &[u8]| !cell.is_empty() && utf8(cell).is_ok_and(|it| !types::is_text(it));
+        let pairs = labels(above).zip(self.below.iter().take(1).flat_map(labels)).enumerate();
+        let mut over_numbers = pairs
+            .filter(|(at, (own, below))| *at != key_place && !own.is_empty() && is_number(below))
+            .peekable();
+        over_numbers.peek().is_some()
+            && over_numbers.all(|(at, (own, _))| {
+                utf8(own).is_ok_and(|it| !options.is_null(it) && !may_stand_for_a_number(it))
+                    && self.below.iter().all(|row| labels(row).nth(at) != Some(own))
+            })
     }
+
+    /// Names often have commas in them, but a tab outside quotes is there to divide them, unless
+    /// the rows have none and fit another delimiter.
+    fn splits_a_file_of_tabs(&self) -> bool {
+        let (width, first_row) = (self.record.width(), self.below.first());
+        let fits = width > 1 && first_row.is_some_and(|row| row.cells.len() >= width);
+        has_bare_tab(self.record, labels(self.record))
+            && (!fits || self.below.iter().any(|row| has_bare_tab(row, row.cells.iter())))
+    }
+}
+
+/// Whether a cell is like `3`, `007`, `<5`, `12 kg`, `-` or `N/A`, and not like a name or a date.
+fn may_stand_for_a_number(cell: &str) -> bool {
+    let cell = cell.trim_start_matches(|it: char| !it.is_alphanumeric());
+    let unit = cell.trim_start_matches(|it: char| it.is_ascii_digit() || ".,' ".contains(it));
+    let is_date = cell.split('.').count() == 3 && cell.split('.').nth(1).map(str::len) < Some(3);
+    let is_amount = unit.len() < cell.len() && !unit.contains(char::is_numeric) && !is_date;
+    let letters = cell.replace(|it: char| !it.is_alphabetic(), "").to_lowercase();
+    cell.is_empty()
+        || is_amount
+        || !types::is_text(cell)
+        || PLACEHOLDERS.split(' ').any(|it| it == letters)
 }
 
 /// Whether the header has a space beside each of its delimiters.
@@ -309,10 +349,8 @@ fn is_padded(text: &[u8], header: &Candidate) -> Result<bool> {
     Ok(false)
 }
 
-/// Names often have commas in them, but a tab outside quotes is there to divide them.
-fn has_bare_tab(record: &Record) -> bool {
-    let mut names = labels(record).enumerate();
-    names.any(|(place, name)| name.contains(&b'\t') && !record.quoted.contains(&place))
+fn has_bare_tab<'a>(record: &Record, cells: impl Iterator<Item = &'a [u8]>) -> bool {
+    cells.enumerate().any(|(place, cell)| cell.contains(&b'\t') && !record.quoted.contains(&place))
 }
 
 /// A record's cells as names. Behind a byte-order mark, the parser has left quotes in place.

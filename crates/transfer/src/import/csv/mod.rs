@@ -17,7 +17,7 @@ use self::header::Header;
 use self::records::{Dialect, Record, Records};
 use super::ImportOptions;
 use super::source::{ColumnUse, Row, RowResult, RowVisitor, Survey, in_column};
-use super::text::{TextFile, utf8};
+use super::text::{FILLERS, TextFile, utf8};
 use super::types::{ColumnType, Evidence};
 
 pub(super) struct CsvFile {
@@ -57,6 +57,8 @@ impl CsvFile {
             survey.count_row();
             doubts.add(header.check_is_only_one(record, &columns, options)?, record);
             doubts.add(file.check_quotes(record, options)?, record);
+            let has_filler = FILLERS.iter().any(|it| record.cells.as_slice().contains(it));
+            doubts.add(has_filler.then_some(Doubt::Filler), record);
             let Ok((_, cells)) = file.split(record, options) else { return Ok(()) };
             for (column, cell) in cells {
                 let describe = || format!("{shown}:{} has {:?}", record.line, excerpt(cell));

@@ -1,5 +1,5 @@
 //! A Parquet column's type, with what only Arrow's schema in the metadata says of it. To Parquet, a
-//! duration or a period is a bare integer.
+//! duration, a period or a boolean of eight bits is a bare integer, and one of 128 bits is bytes.
 
 use anyhow::{Context, Result};
 use arrow_ipc::{Field as ArrowField, TimeUnit};
@@ -12,11 +12,40 @@ use crate::attribute_map::metadata_value;
 
 const ARROW_KEY: &str = "ARROW:schema";
 
+#[derive(Clone, Copy, PartialEq)]
+pub(super) enum ArrowType {
+    /// Little-endian, as polars writes it.
+    Integer128 {
+        is_signed: bool,
+    },
+    Boolean,
+    Uuid,
+    Period,
+    /// An extension of a program's own, whose meaning is not known.
+    Foreign,
+}
+
+impl ArrowType {
+    fn of(leaf: ArrowField<'_>) -> Option<Self> {
+        let mut pairs = leaf.custom_metadata().into_iter().flatten();
+        let extension = pairs.find(|pair| pair.key() == Some("ARROW:extension:name"));
+        match extension.and_then(|pair| pair.value()) {
+            Some("arrow.bool8") => Some(Self::Boolean),
+            Some("arrow.uuid") => Some(Self::Uuid),
+            Some("pandas.period") => Some(Self::Period),
+            Some("arrow.json") | None => (leaf.type_as_int())
+                .filter(|it| it.bitWidth() == 128)
+                .map(|it| Self::Integer128 { is_signed: it.is_signed() }),
+            Some(_) => Some(Self::Foreign),
+        }
+    }
+}
+
 pub(super) struct Column {
     pub parquet: TypePtr,
     /// If it is a duration, the nanoseconds in its unit.
     pub unit_nanos: Option<i64>,
-    is_period: bool,
+    pub arrow_type: Option<ArrowType>,
     /// One for each field of a group.
     pub fields: Vec<Column>,
 }
@@ -47,10 +76,9 @@ impl Column {
             TimeUnit::MICROSECOND => 1_000,
             _ => 1,
         });
-        let mut pairs = leaf.and_then(|it| it.custom_metadata()).into_iter().flatten();
-        let is_period = pairs.any(|pair| pair.value() == Some("pandas.period"));
+        let arrow_type = leaf.and_then(ArrowType::of);
         let fields = fields.iter().map(|field| Self::new(field, arrow_leaves)).collect();
-        Self { parquet: parquet.clone(), unit_nanos, is_period, fields }
+        Self { parquet: parquet.clone(), unit_nanos, arrow_type, fields }
     }
 
     pub(super) fn name(&self) -> &str {
@@ -64,7 +92,7 @@ impl Column {
 
     pub(super) fn is_unsupported(&self) -> bool {
         let info = self.parquet.get_basic_info();
-        self.is_period
+        self.arrow_type == Some(ArrowType::Period)
             || info.converted_type() == ConvertedType::INTERVAL
             || matches!(info.logical_type_ref(), Some(LogicalType::Variant(_)))
             || (self.parquet.is_group() && self.fields.is_empty())

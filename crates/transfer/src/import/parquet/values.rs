@@ -14,7 +14,7 @@ use parquet::record::Field;
 use serde_json::Value as Json;
 
 use super::raw;
-use super::schema::Column;
+use super::schema::{ArrowType, Column};
 use crate::import::source::RowResult;
 
 const OUT_OF_RANGE: &str = "the date or time is out of range";
@@ -27,6 +27,8 @@ pub(super) fn remark(column: &Column) -> Option<&'static str> {
     let parquet = &column.parquet;
     if column.has(|it| it.unit_nanos.is_some()) {
         Some("has durations, which are imported as nanoseconds")
+    } else if column.has(|it| it.arrow_type == Some(ArrowType::Foreign)) {
+        Some("has an extension type that is not known, and is imported as the type that stores it")
     } else if parquet.get_basic_info().converted_type() == ConvertedType::DECIMAL
         && let zero = Decimal::from_i32(0, parquet.get_precision(), parquet.get_scale())
         && let Ok(Value::String(_)) = decimal(&zero)
@@ -60,9 +62,13 @@ pub(super) fn value(field: &Field, column: &Column) -> RowResult<Option<Value>> 
         (time, 0) => Ok(text(time.to_string())),
         _ => Err(OUT_OF_RANGE),
     };
+    let is_uuid = logical == Some(&LogicalType::Uuid) || column.arrow_type == Some(ArrowType::Uuid);
     Ok(Some(match *field {
         Field::Null => return Ok(None),
         Field::Bool(truth) => Value::Boolean(truth),
+        Field::Byte(number) if column.arrow_type == Some(ArrowType::Boolean) => {
+            Value::Boolean(number != 0)
+        }
         Field::Byte(number) => Value::Integer(number.into()),
         Field::Short(number) => Value::Integer(number.into()),
         Field::Int(number) => Value::Integer(number.into()),
@@ -77,9 +83,7 @@ pub(super) fn value(field: &Field, column: &Column) -> RowResult<Option<Value>> 
         Field::UByte(number) => Value::Integer(number.into()),
         Field::UShort(number) => Value::Integer(number.into()),
         Field::UInt(number) => Value::Integer(number.into()),
-        Field::ULong(number) => Value::Integer(number.try_into().map_err(|_| {
-            format!("{number} does not fit a signed 64-bit integer; cast the column to text")
-        })?),
+        Field::ULong(number) => integer(&number.into())?,
         Field::Float16(number) => float(number.into())?,
         Field::Float(number) => float(number.into())?,
         Field::Double(number) => float(number)?,
@@ -91,13 +95,17 @@ pub(super) fn value(field: &Field, column: &Column) -> RowResult<Option<Value>> 
         Field::Bytes(ref bytes) if column.parquet.get_physical_type() == PhysicalType::INT96 => {
             timestamp(int96(bytes.data()))?
         }
-        Field::Bytes(ref bytes) if logical == Some(&LogicalType::Uuid) && bytes.len() == 16 => {
-            text(
-                [0..4, 4..6, 6..8, 8..10, 10..16]
-                    .map(|it| hex::encode(&bytes.data()[it]))
-                    .join("-"),
-            )
+        Field::Bytes(ref bytes)
+            if let Some(ArrowType::Integer128 { is_signed }) = column.arrow_type =>
+        {
+            integer(&match is_signed {
+                true => BigInt::from_signed_bytes_le(bytes.data()),
+                false => BigInt::from_bytes_le(Sign::Plus, bytes.data()),
+            })?
         }
+        Field::Bytes(ref bytes) if is_uuid && bytes.len() == 16 => text(
+            [0..4, 4..6, 6..8, 8..10, 10..16].map(|it| hex::encode(&bytes.data()[it])).join("-"),
+        ),
         Field::Bytes(ref bytes) => Value::Bytes(bytes.data().to_vec().into()),
         Field::Date(days) => {
             let date = NaiveDate::from_epoch_days(days).filter(|it| YEARS.contains(&it.year()));
@@ -111,6 +119,12 @@ pub(super) fn value(field: &Field, column: &Column) -> RowResult<Option<Value>> 
             text(json(field, column)?.to_string())
         }
     }))
+}
+
+fn integer(number: &BigInt) -> RowResult<Value> {
+    let too_wide =
+        |_| format!("{number} does not fit a signed 64-bit integer; cast the column to text");
+    number.try_into().map(Value::Integer).map_err(too_wide)
 }
 
 fn decimal(number: &Decimal) -> RowResult<Value> {
