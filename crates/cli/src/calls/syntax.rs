@@ -32,6 +32,8 @@ enum Operator {
 /// `NAME OP VALUE`, without the spaces around each part.
 struct Clause<'a> {
     name: String,
+    /// The name as it was written, with any quotes.
+    spelled: &'a str,
     operator: Operator,
     operand: &'a str,
 }
@@ -64,7 +66,7 @@ fn clause(text: &str) -> Parsed<Option<Clause<'_>>> {
     if name.is_empty() {
         return Err("a name must come before the operator, in the same argument".into());
     }
-    Ok(Some(Clause { name: one_name(name)?, operator, operand }))
+    Ok(Some(Clause { name: one_name(name)?, spelled: name, operator, operand }))
 }
 
 /// An attribute, an entity or a field. Wholly in JSON's quotes, it may have any character.
@@ -88,6 +90,22 @@ fn one_name(text: &str) -> Parsed<String> {
         ));
     }
     unquoted(text)
+}
+
+/// `ENTITY.ATTRIBUTE` as it was written. With a space beside the dot it would name another field,
+/// which is absent, and so would check nothing.
+fn unpadded(text: &str) -> Parsed<&str> {
+    let Some((entity, attribute)) = text.rsplit_once('.').filter(|_| !text.contains('"')) else {
+        return Ok(text);
+    };
+    if [entity, attribute].iter().any(|it| it.trim() != *it) {
+        return Err(format!(
+            "the attribute follows the last dot of {text:?}, and a name there starts or ends with a \
+             space; remove that, or put it all in double quotes"
+        ));
+    }
+    in_brackets(entity).map(unpadded).transpose()?;
+    Ok(text)
 }
 
 fn no_operator(signs: &str) -> String {
@@ -133,6 +151,7 @@ impl Clause<'_> {
                 "it has two operators; put the field, or the value, in double quotes".into()
             );
         }
+        unpadded(self.spelled)?;
         Ok(&self.name)
     }
 
@@ -226,7 +245,7 @@ pub(super) fn idempotency_key(text: &str) -> Parsed<IdempotencyKey> {
 /// `ENTITY.ATTRIBUTE@POSITION`, or `ENTITY.*@POSITION`.
 pub(super) fn read(text: &str) -> Parsed<Read> {
     let (seen, position) = seen_at(text).ok_or("expected ENTITY.ATTRIBUTE@POSITION")?;
-    let seen = match seen.trim().strip_suffix(".*") {
+    let seen = match unpadded(seen.trim())?.strip_suffix(".*") {
         Some(entity) if !entity.contains('"') => one_name(entity)? + ".*",
         _ => one_name(seen.trim())?,
     };
@@ -297,10 +316,11 @@ pub(super) fn add(text: &str) -> Parsed<WriteIntent> {
 }
 
 pub(super) fn copy(text: &str) -> Parsed<WriteIntent> {
-    edit(text, |source| field(&one_name(source.operand)?).map(Edit::Copy))
+    edit(text, |source| field(&one_name(unpadded(source.operand)?)?).map(Edit::Copy))
 }
 
 pub(super) fn remove(text: &str) -> Parsed<WriteIntent> {
+    in_brackets(text).map(unpadded).transpose()?;
     Ok(WriteIntent { target: target(&one_name(text)?)?, remove: true, edits: Vec::new() })
 }
 
@@ -369,6 +389,20 @@ mod tests {
             assert!(read(&format!("{name}@7")).is_err(), "{name}");
             assert!(copy(&format!("a.n={name}")).is_err() && remove(name).is_err(), "{name}");
         }
+    }
+
+    #[test]
+    fn a_space_beside_a_fields_dot_is_refused_by_every_option() {
+        for name in ["e. holder", "e .holder", "e . holder", "e.\u{a0}holder", "e.\tholder"] {
+            assert!(condition(&format!("{name}=null")).is_err(), "{name}");
+            assert!(read(&format!("{name}@7")).is_err() && set(&format!("{name}=1")).is_err());
+            assert!(copy(&format!("a.n={name}")).is_err() && remove(&format!("[{name}]")).is_err());
+            assert!(set(&format!("[{name}].n=1")).is_err(), "{name}");
+        }
+        assert!(read("e .*@7").is_err() && set("[ c/3.slot ].n=1").is_err());
+        assert_eq!(condition(r#""e. n"=null"#), Ok(when("e", " n").is_absent()));
+        assert_eq!(condition("St. John.net kg = 1"), Ok(when("St. John", "net kg").equals(1)));
+        assert_eq!(change("No. of items=3"), Ok(("No. of items".into(), Some(3.into()))));
     }
 
     #[test]
