@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"maps"
 	"slices"
 	"strings"
 	"unicode/utf8"
@@ -23,7 +24,12 @@ func (r *Request[T]) FindInStream(ctx context.Context) ([]Position, error) {
 		return nil, invalid("only a request whose resend was too old can be looked for")
 	}
 	var last struct{ Position Position }
-	body := Latest().into(readBody([]string{cmp.Or(sent.parts[0].key, "-")}, []string{"-"}))
+	readable := sent.parts[0].key
+	hasOnlyPointers := readable == "" && sent.pointers != nil
+	if hasOnlyPointers {
+		readable = sent.pointers[0].Entity
+	}
+	body := Latest().into(readBody([]string{cmp.Or(readable, "-")}, []string{"-"}))
 	latest := call{client: sent.client, path: "read", body: body, reply: &last}
 	// Only a plain write's own region knows of the writes that it has yet to merge.
 	if sent.isPlainWrite() {
@@ -37,10 +43,47 @@ func (r *Request[T]) FindInStream(ctx context.Context) ([]Position, error) {
 		keys[at] = it.key
 	}
 	slices.Sort(keys)
-	if err := sent.lookUnder(ctx, slices.Compact(keys), last.Position, positions); err != nil {
+	err := sent.lookUnder(ctx, slices.Compact(keys), last.Position, positions)
+	// The token may not read every key, so find those that the From writes can have meant.
+	if errors.Is(err, ErrForbidden) && hasOnlyPointers {
+		if keys, err = sent.keysHeld(ctx, last.Position); len(keys) > 0 {
+			err = sent.lookUnder(ctx, keys, last.Position, positions)
+		}
+	}
+	if err != nil {
 		return nil, err
 	}
 	return positions, nil
+}
+
+// keysHeld gives, in order, every key that the call's pointers have held since it was made.
+func (c *call) keysHeld(ctx context.Context, last Position) ([]string, error) {
+	held := map[string]bool{}
+	for _, pointer := range c.pointers {
+		hold := func(values Values) {
+			if key, _ := values[pointer.Attribute].(string); key != "" {
+				held[key] = true
+			}
+		}
+		first, err := c.client.Read(ctx, Exactly(*c.lookAfter), []string{pointer.Entity}, pointer.Attribute)
+		if err != nil {
+			return nil, err
+		}
+		hold(first.Entities[pointer.Entity])
+		for event, err := range c.client.Watch(ctx, Filter{Entity: pointer.Entity}, After(*c.lookAfter)) {
+			if err != nil {
+				return nil, err
+			}
+			entry, _ := event.(Entry)
+			for _, write := range entry.Writes {
+				hold(write.Set)
+			}
+			if through, _ := event.ResumeAfter(); through >= last {
+				break
+			}
+		}
+	}
+	return slices.Sorted(maps.Keys(held)), nil
 }
 
 // lookUnder fills in the positions of the parts that write these keys, which are sorted and distinct.

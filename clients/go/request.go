@@ -68,7 +68,9 @@ type call struct {
 	// holder sent it last.
 	holder string
 	// lookAfter is where to look for it in the stream, once its id has been forgotten.
-	lookAfter  *Position
+	lookAfter *Position
+	// pointers give a transaction's From writes their keys.
+	pointers   []Field
 	isAnswered bool
 	// wasRelayed says that an HTTP proxy may have run it before the send that was last answered.
 	wasRelayed bool

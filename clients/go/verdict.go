@@ -24,8 +24,12 @@ type foundValue struct {
 func (c *Client) prepareCommit(reads, searches []object, conditions []Condition, updates []Update, reply *verdict, hidden int) *Request[Position] {
 	var writes []object
 	var key string
+	var pointers []Field
 	for _, update := range updates {
 		writes = append(writes, update.writes()...)
+		if update.from != nil {
+			pointers = append(pointers, *update.from)
+		}
 		if key == "" && (update.remove || update.edits != nil) {
 			key = update.entity
 		}
@@ -34,7 +38,7 @@ func (c *Client) prepareCommit(reads, searches []object, conditions []Condition,
 	if searches != nil {
 		body["searches"] = searches
 	}
-	it := &call{client: c, path: "transact", reply: reply, parts: []*part{{body: body, key: key}}}
+	it := &call{client: c, path: "transact", reply: reply, parts: []*part{{body: body, key: key}}, pointers: pointers}
 	return &Request[Position]{it.withIDs(), func() (Position, error) { return reply.result(hidden) }}
 }
 

@@ -57,3 +57,19 @@ func TestAForgottenBatchIsFoundByATokenWithTwoPrefixes(t *testing.T) {
 	request.call.lookAfter = new(Position)
 	expect(t, must(request.FindInStream(ctx)), []Position{9, 10})
 }
+
+func TestSoIsATransactionWithOnlyAFromWrite(t *testing.T) {
+	var client *Client
+	client, ctx := streaming(t, func(r *http.Request) string {
+		switch r.FormValue("entity") {
+		case "truck/1":
+			return `"bookmark": "b", "position": 9, "writes": [{"entity": "truck/1", "set": {"slot": "slot/2"}}]`
+		case "slot/2":
+			return fmt.Sprintf(`"bookmark": "b", "position": 10, "id": {"client": %q, "sequence": 1}`, client.name)
+		}
+		return failing(ErrForbidden)
+	})
+	request := client.PrepareWriteIf(nil, EntityFrom("truck/1", "slot").Set("n", 1))
+	request.call.lookAfter = new(Position)
+	expect(t, must(request.FindInStream(ctx)), []Position{10})
+}

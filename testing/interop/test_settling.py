@@ -11,7 +11,7 @@ from contextlib import ExitStack
 
 import httpx
 import pytest
-from meridian import AsyncClient, Client, Refused, TooOld, Unknown, update
+from meridian import AsyncClient, Client, Refused, TooOld, Unknown, update, update_from
 
 from faulty_gateway import FaultyGateway
 from harness import PATIENCE
@@ -129,6 +129,26 @@ def test_a_forgotten_batch_is_found_by_a_token_with_two_prefixes(tmp_path):
         forgotten.look_after = before
         prepared._note_forgotten(forgotten)
         assert client.find_in_stream(prepared) == positions
+
+
+def test_so_is_a_transaction_with_only_from_writes(tmp_path):
+    with secured(tmp_path) as node:
+        client = node.client(token=node.token(prefixes=("slot/", "truck/")))
+        writes = [update_from("truck/1", it).set(n=1) for it in ("trailer", "slot")]
+        for first, later, runs in [
+            ("slot/1", None, 1),
+            ("truck/2", "slot/2", 1),
+            ("slot/1", None, 0),
+        ]:
+            forgotten = TooOld()
+            forgotten.look_after = client.write(update("truck/1").set(slot=first))
+            prepared = client.prepare_write_if([], writes)
+            if later:
+                client.write(update("truck/1").set(slot=later))
+            position = client.settle(prepared).position if runs else None
+            client.write(update("truck/1").set(slot="truck/3"))
+            prepared._note_forgotten(forgotten)
+            assert client.find_in_stream(prepared) == [position]
 
 
 def test_a_resend_is_the_first_write_after_a_cluster_is_put_back(tmp_path):

@@ -1,10 +1,11 @@
 //! Finds out from the stream whether a request whose id has been forgotten ever took effect.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::mem::take;
 
 use meridian_model::api::{self, At, Call, CallResponse, Code, IdempotencyKey, Reply};
 use meridian_model::query::KeyFilter;
-use meridian_model::{Key, Position, Selection, Stamp, WriteTarget};
+use meridian_model::{Field, Key, Position, Selection, Stamp, Value, ValueRef, WriteTarget};
 
 use crate::calls::wrong_reply;
 use crate::writes::is_unknown;
@@ -32,12 +33,13 @@ impl Client {
             return Err(may_yet_run("send it again before looking for it"));
         }
         let after = prepared.look_after.unwrap_or(oldest);
-        let (client, written) = (self.anchored(), written_keys(call));
-        let last = client.latest_where_sent(prepared, written.first().copied()).await?;
+        let (client, written, mut pointers) = (self.anchored(), written_keys(call), pointers(call));
+        let readable = written.first().or(pointers.first().map(|it| &it.entity));
+        let last = client.latest_where_sent(prepared, readable).await?;
         let mut found = BTreeMap::from_iter(keys.iter().map(|key| (&key.id, None)));
         let mut groups = vec![Vec::from_iter(BTreeSet::from_iter(written))];
         while let Some(mut group) = groups.pop() {
-            let whole = filter(&group);
+            let whole = filter(&Vec::from_iter(&group));
             let (mut watch, mut through) =
                 (client.watch(whole.clone(), Start::After(after)), after);
             while through < last && found.values().any(Option::is_none) {
@@ -45,8 +47,18 @@ impl Client {
                     // The token may not read all that the keys share, so split them where they differ.
                     Err(error) if error.code() == Some(Code::Forbidden) && group.len() > 1 => {
                         let cut =
-                            1 + group[1..].partition_point(|it| filter(&[group[0], it]) != whole);
+                            1 + group[1..].partition_point(|it| filter(&[&group[0], it]) != whole);
                         groups.extend([group.split_off(cut), group]);
+                        break;
+                    }
+                    // Nor may it read every key, so find those that the `from` writes can have meant.
+                    Err(error)
+                        if error.code() == Some(Code::Forbidden)
+                            && group.is_empty()
+                            && !pointers.is_empty() =>
+                    {
+                        let held = client.keys_held(&take(&mut pointers), after, last).await?;
+                        groups.extend((!held.is_empty()).then(|| Vec::from_iter(held)));
                         break;
                     }
                     event => event?,
@@ -63,6 +75,33 @@ impl Client {
             return Err(may_yet_run("the stamp of its first send is needed to rule that out"));
         }
         Ok(keys.iter().map(|key| found[&key.id]).collect())
+    }
+
+    /// Every key that any of these fields has held, from `after` through `last`.
+    async fn keys_held(
+        &self,
+        pointers: &[Field],
+        after: Position,
+        last: Position,
+    ) -> Result<BTreeSet<Key>, Error> {
+        let mut held = BTreeSet::new();
+        for Field { entity, attribute } in pointers {
+            let entities = vec![(entity.clone(), Selection::Only(vec![attribute.clone()]))];
+            let read = self.call(Call::Read { entities, at: At::Exactly(after) }).await?;
+            let Reply::Read { entities, .. } = read.reply else { return Err(wrong_reply()) };
+            let first = entities.iter().filter_map(|(_, state)| state.value(attribute));
+            held.extend(first.map(Value::as_ref).filter_map(as_key));
+            let (mut watch, mut through) =
+                (self.watch(filter(&[entity]), Start::After(after)), after);
+            while through < last {
+                let event = watch.next().await?;
+                through = event.resume_after().unwrap_or(through);
+                if let Event::Entry(entry) = event {
+                    held.extend(entry.writes.iter().filter_map(|it| as_key(it.get(attribute)??)));
+                }
+            }
+        }
+        Ok(held)
     }
 
     /// A position that the request cannot come after. Only a plain write's own region knows of the
@@ -115,18 +154,35 @@ fn may_yet_run(advice: &str) -> Error {
 }
 
 /// Enough of the keys that the call writes to meet each of its entries in the stream.
-fn written_keys(call: &Call) -> Vec<&Key> {
+fn written_keys(call: &Call) -> Vec<Key> {
     match call {
-        Call::Write { entity, .. } => vec![entity],
-        Call::Writes { writes, .. } => writes.iter().map(|write| &write.entity).collect(),
+        Call::Write { entity, .. } => vec![entity.clone()],
+        Call::Writes { writes, .. } => writes.iter().map(|write| write.entity.clone()).collect(),
         Call::Transact { transaction, .. } => {
             let named = transaction.writes.iter().find_map(|write| match &write.target {
                 WriteTarget::Key(key) => Some(key),
                 WriteTarget::From(_) => None,
             });
-            named.into_iter().collect()
+            named.into_iter().cloned().collect()
         }
         _ => Vec::new(),
+    }
+}
+
+/// The fields that give a transaction's `from` writes their keys.
+fn pointers(call: &Call) -> Vec<Field> {
+    let Call::Transact { transaction, .. } = call else { return Vec::new() };
+    let fields = transaction.writes.iter().filter_map(|write| match &write.target {
+        WriteTarget::Key(_) => None,
+        WriteTarget::From(field) => Some(field.clone()),
+    });
+    fields.collect()
+}
+
+fn as_key(value: ValueRef<'_>) -> Option<Key> {
+    match value {
+        ValueRef::String(text) if !text.is_empty() => Some(text.into()),
+        _ => None,
     }
 }
 

@@ -132,6 +132,8 @@ class Client(Core[httpx.Client, threading.Semaphore]):
         search = StreamSearch(prepared)
         search.last = self.settle(search.latest)
         while search.has_more:
+            if read := search.next_read:
+                self.settle(read)
             with search.next_watch() as watch, closing(self.watch(**watch)) as events:
                 while not search.is_over:
                     search.take(next(events))

@@ -1,9 +1,9 @@
 //! A token for `ours/` tries to learn, or to change, something about `theirs/`.
 
-use meridian_client::{Event, Start};
+use meridian_client::{Event, Start, update, update_from};
 use meridian_model::api::{Ack, At, Call, Code, PlainWrite, Reply};
 use meridian_model::query::KeyFilter;
-use meridian_model::{Credentials, Position, Selection};
+use meridian_model::{Credentials, Outcome, Position, Selection, Transaction};
 use serde_json::{Value, json};
 
 use crate::SecuredCluster;
@@ -246,4 +246,27 @@ async fn a_batch_under_two_of_our_prefixes_is_found_in_the_stream() {
     let reply = client.send(&mut prepared).await.unwrap().reply;
     let found = client.find_in_stream(&prepared).await.unwrap();
     assert_eq!(Reply::Writes(found.into_iter().map(Ok).collect()), reply);
+}
+
+#[tokio::test]
+async fn a_transaction_with_only_a_from_write_is_found_in_the_stream() {
+    let secured = SecuredCluster::start().await;
+    let client = secured.client(&secured.token("us --read a/ --write a/ --read b/ --write b/"));
+    let point_at = async |key: &str| client.write(update("a/1").set("bay", key)).await.unwrap();
+    for (at_stamp, at_commit) in [("b/1", None), ("a/2", Some("b/2"))] {
+        point_at(at_stamp).await;
+        let writes = vec![update_from("a/1", "bay").set("n", 1).into()];
+        let transaction = Transaction { writes, ..Transaction::default() };
+        let mut prepared = client.prepare(Call::Transact { idempotency_key: None, transaction });
+        client.stamp(&mut prepared).await.unwrap();
+        if let Some(key) = at_commit {
+            point_at(key).await;
+        }
+        let reply = client.send(&mut prepared).await.unwrap().reply;
+        let Reply::Transact(Outcome::Committed { position, .. }) = reply else {
+            panic!("{reply:?}")
+        };
+        point_at("a/3").await;
+        assert_eq!(client.find_in_stream(&prepared).await.unwrap(), [Some(position)]);
+    }
 }
