@@ -7,6 +7,7 @@ import os
 import shutil
 import signal
 import threading
+from collections.abc import Iterator
 from contextlib import ExitStack, contextmanager
 from pathlib import Path
 
@@ -147,18 +148,25 @@ def test_a_late_summary_does_not_set_a_backup_on_s3_back(s3, own, tmp_path):
             assert "error" not in slow
 
 
-def test_an_archive_with_no_checksum_extends_no_backup_of_a_lost_branch(tmp_path):
+@contextmanager
+def uncounted_archive(tmp_path: Path, shards: int) -> Iterator[Cluster]:
+    """A lone node whose archive was resharded after a trim, and so has no checksum."""
     with Cluster.alone(tmp_path / "first") as first:
         fill(first)
         first.run("backup", "--to", tmp_path / "makes-a-save")
         first.run("retention", "set", "1s")
         trim(first, first.dir / "archive-0")
         first.run("backup", "--to", tmp_path / "trimmed")
-    backup = tmp_path / "backup"
     with Cluster.alone(tmp_path / "old") as old:
         # The log has none of that history, so the new shards replay the trimmed archive.
         old.run("restore", "--from", tmp_path / "trimmed")
-        old.run("reshard", "--archive", "2")
+        old.run("reshard", "--archive", str(shards))
+        yield old
+
+
+def test_an_archive_with_no_checksum_extends_no_backup_of_a_lost_branch(tmp_path):
+    backup = tmp_path / "backup"
+    with uncounted_archive(tmp_path, shards=2) as old:
         old.run("backup", "--to", backup)
         assert forgotten(backup / "shard-0")["is_uncounted"]
         old.kill()

@@ -6,7 +6,7 @@ from pathlib import Path
 
 from harness import Cluster
 from test_backup import call, meridian, refusal
-from test_backup_faults import fill, trim
+from test_backup_faults import fill, uncounted_archive
 from test_postgres import Small
 from test_restore import write
 
@@ -42,16 +42,7 @@ def test_an_old_backup_with_checksums_needs_no_word(tmp_path: Path) -> None:
 
 
 def test_an_archive_with_no_checksum_verifies_no_old_backup(tmp_path: Path) -> None:
-    with Cluster.alone(tmp_path / "first") as first:
-        fill(first)
-        first.run("backup", "--to", tmp_path / "makes-a-save")
-        first.run("retention", "set", "1s")
-        trim(first, first.dir / "archive-0")
-        first.run("backup", "--to", tmp_path / "trimmed")
-    with Cluster.alone(tmp_path / "old") as old:
-        # The log has none of that history, so the new shards replay the trimmed archive.
-        old.run("restore", "--from", tmp_path / "trimmed")
-        old.run("reshard", "--archive", "3")
+    with uncounted_archive(tmp_path, shards=3) as old:
         words = "backup", "--cluster", old.file, "--to", tmp_path / "backup"
         for _ in "this build begins it", "and extends it":
             assert "error" not in meridian(*words)
