@@ -121,3 +121,10 @@ Only those that could lose data or give a wrong answer. "By reading" means that 
 | A move does not delete the spool of a copy in PostgreSQL. | Reproduced, and fixed. | [spool-outlasts-its-copy](bugs/spool-outlasts-its-copy.md) |
 | A spooled feed of a lost branch may have a sound shard marked as disputed. | Reproduced on the store alone, and fixed. | [spooled-feed-disputes-a-sound-shard](bugs/spooled-feed-disputes-a-sound-shard.md) |
 | `node add --postgres` asks the operator's `localhost`. | Confirmed by reading, and fixed. | [other-spelling-stops-sql](bugs/other-spelling-stops-sql.md#another-machines-localhost) |
+| `import` takes `a,NA,` above a gap for a title. | Reproduced, and fixed. | [row-with-a-placeholder-is-skipped](bugs/row-with-a-placeholder-is-skipped.md) |
+| `--encoding` garbles a UTF-8 file at a tie. | Reproduced, and fixed. | [encoding-garbles-at-a-tie](bugs/encoding-garbles-at-a-tie.md) |
+| A tail of NULs or a Ctrl-Z stays in the last cell. | Reproduced, and fixed. | [file-tail-stays-in-a-cell](bugs/file-tail-stays-in-a-cell.md) |
+| `Int128` becomes bytes, and `bool8` an integer. | Reproduced, and fixed. | [arrow-types-lose-their-meaning](bugs/arrow-types-lose-their-meaning.md) |
+| `--if 'e. holder=null'` checks another attribute. | Reproduced, and fixed. | [space-after-a-dot-checks-nothing](bugs/space-after-a-dot-checks-nothing.md) |
+| `find_in_stream` is denied for a transaction with only `from` writes. | Reproduced, and fixed. | [from-writes-never-settle](bugs/from-writes-never-settle.md) |
+| A killed `init --found` stays at edition 1. | Reproduced, and fixed. | [killed-founding-stays-at-edition-1](bugs/killed-founding-stays-at-edition-1.md) |

@@ -22,6 +22,11 @@ const TIMEOUT: Duration = Duration::from_secs(30);
 pub async fn found(cluster: &Arc<Cluster>, timeout: Duration) -> Result<Vec<String>> {
     let is_up = |it: &ClusterStatus| outside_postgres(it, it.unreachable_nodes()).is_empty();
     bootstrap(&wait_for(cluster, timeout, is_up).await?).await?;
+    until_ready(cluster, timeout).await
+}
+
+/// The part of [`found`] that follows the bootstrap.
+pub async fn until_ready(cluster: &Arc<Cluster>, timeout: Duration) -> Result<Vec<String>> {
     let is_ready = |it: &ClusterStatus| outside_postgres(it, it.problems()).is_empty();
     Ok(wait_for(cluster, timeout, is_ready).await?.problems())
 }

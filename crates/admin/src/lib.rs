@@ -25,7 +25,7 @@ mod upgrade;
 mod zones;
 
 pub use backup::{CLOCK_SKEW, back_up};
-pub use bootstrap::{bootstrap, found};
+pub use bootstrap::{bootstrap, found, until_ready};
 pub use configuration::{amend, fetch_configuration, follow, follow_to, recall_stranded_replica};
 pub use diagnosis::{Finding, Symptom, diagnose};
 use meridian_model::ClusterId;

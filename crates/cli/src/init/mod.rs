@@ -11,10 +11,10 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::{Context as _, Result, ensure};
-use meridian_admin::{ClusterStatus, finish_upgrade, found, new_cluster_id};
+use meridian_admin::{ClusterStatus, finish_upgrade, found, new_cluster_id, until_ready};
 use meridian_api::trust::{Authority, Secrets};
-use meridian_model::Cluster;
 use meridian_model::cluster::ClusterFile;
+use meridian_model::{Cluster, Position};
 use meridian_planner::{ClusterPlan, plan, plan_for_size};
 use meridian_server::write_durably;
 use serde_json::json;
@@ -56,8 +56,12 @@ pub(crate) async fn run(context: &GlobalArgs, args: InitArgs) -> Result<Exit> {
     if args.found {
         let cluster = Arc::new(context.load_cluster()?);
         require_well_spelled(cluster.attributes())?;
-        let left = found(&cluster, TIMEOUT).await?;
-        if !names_an_edition(context)? {
+        let takes_newest = !names_an_edition(context)?;
+        let left = match takes_newest && is_half_founded(&cluster).await? {
+            true => until_ready(&cluster, TIMEOUT).await?,
+            false => found(&cluster, TIMEOUT).await?,
+        };
+        if takes_newest {
             take_newest_edition(&cluster).await?;
         }
         let text = warned("The cluster is bootstrapped, and ready.".into(), &left);
@@ -80,10 +84,29 @@ fn names_an_edition(context: &GlobalArgs) -> Result<bool> {
     Ok(file.contains_key("edition"))
 }
 
+/// Whether a run has bootstrapped it, and ended before [`take_newest_edition`]. Once it has been
+/// written to, it may as well be one of 0.2.0, whose operator must keep the way back.
+async fn is_half_founded(cluster: &Arc<Cluster>) -> Result<bool> {
+    let status = ClusterStatus::take(cluster).await;
+    if !status.has_history() || !has_newer_edition(&status) {
+        return Ok(false);
+    }
+    ensure!(
+        status.is_complete() && status.roles().all(|(_, it)| it.position() == Position::ZERO),
+        "this cluster is already bootstrapped, but writes old formats; nothing was changed. If it \
+         need not go back to an older release, run `meridian upgrade finish`"
+    );
+    Ok(true)
+}
+
+fn has_newer_edition(status: &ClusterStatus) -> bool {
+    let written = status.cluster.editions().written;
+    status.nodes.iter().flatten().all(|node| node.editions.newest > written)
+}
+
 /// Nodes take a file that names no edition for 0.2.0's. Only now is it known to be a new cluster's.
 async fn take_newest_edition(cluster: &Arc<Cluster>) -> Result<()> {
-    let (status, written) = (ClusterStatus::take(cluster).await, cluster.editions().written);
-    if status.nodes.iter().flatten().all(|node| node.editions.newest > written) {
+    if has_newer_edition(&ClusterStatus::take(cluster).await) {
         let advice =
             "the cluster is bootstrapped, but writes old formats; run `meridian upgrade finish`";
         finish_upgrade(cluster).await.context(advice)?;

@@ -159,6 +159,24 @@ async fn a_file_that_names_no_edition_founds_the_newest() {
 }
 
 #[tokio::test]
+async fn a_second_run_takes_the_newest_edition_unless_the_cluster_is_in_use() {
+    for (is_in_use, due) in [(false, Edition::NEWEST), (true, Edition::default())] {
+        let root = tempfile::tempdir().unwrap();
+        let file = ClusterFile::compact(ClusterId(1), &["east"], 3, 1);
+        let file = ClusterFile { edition: Edition::default(), ..file };
+        let (cluster, _nodes) = start_from(root.path(), file, |name| name);
+        meridian_admin::found(&cluster, TIMEOUT).await.unwrap();
+        if is_in_use {
+            HttpGateway(cluster.nodes()[0].api.clone()).commit_something().await;
+            assert!(run(root.path(), "init --found").1.contains("meridian upgrade finish"));
+        } else {
+            succeed(root.path(), "init --found");
+        }
+        assert_eq!(meridian_admin::confirm(&cluster).await.unwrap().editions().written, due);
+    }
+}
+
+#[tokio::test]
 async fn a_node_waits_for_the_one_that_it_joins_through() {
     let root = tempfile::tempdir().unwrap();
     let (root, file) = (root.path(), ClusterFile::compact(ClusterId(1), &["east"], 3, 1));
