@@ -108,6 +108,20 @@ fn unpadded(text: &str) -> Parsed<&str> {
     Ok(text)
 }
 
+/// A field that is given by itself. With an operator in it, it would name one that is absent.
+fn lone_field(text: &str) -> Parsed<&str> {
+    let (entity, attribute) = text.rsplit_once('.').unwrap_or(("", text));
+    // A key in base64 ends with such signs.
+    let has_operator =
+        [entity.trim_end_matches('='), attribute].iter().any(|it| it.contains(['=', '<', '>']));
+    if has_operator && !text.contains('"') {
+        return Err(format!(
+            "{text} has an operator, but only a name will do here; if it is one, give it as {text:?}"
+        ));
+    }
+    unpadded(text)
+}
+
 fn no_operator(signs: &str) -> String {
     format!(
         "{signs} is not an operator; put a name or a value that has such signs in double quotes"
@@ -245,7 +259,7 @@ pub(super) fn idempotency_key(text: &str) -> Parsed<IdempotencyKey> {
 /// `ENTITY.ATTRIBUTE@POSITION`, or `ENTITY.*@POSITION`.
 pub(super) fn read(text: &str) -> Parsed<Read> {
     let (seen, position) = seen_at(text).ok_or("expected ENTITY.ATTRIBUTE@POSITION")?;
-    let seen = match unpadded(seen.trim())?.strip_suffix(".*") {
+    let seen = match lone_field(seen.trim())?.strip_suffix(".*") {
         Some(entity) if !entity.contains('"') => one_name(entity)? + ".*",
         _ => one_name(seen.trim())?,
     };
@@ -316,11 +330,12 @@ pub(super) fn add(text: &str) -> Parsed<WriteIntent> {
 }
 
 pub(super) fn copy(text: &str) -> Parsed<WriteIntent> {
-    edit(text, |source| field(&one_name(unpadded(source.operand)?)?).map(Edit::Copy))
+    edit(text, |source| field(&one_name(lone_field(source.operand)?)?).map(Edit::Copy))
 }
 
 pub(super) fn remove(text: &str) -> Parsed<WriteIntent> {
-    in_brackets(text).map(unpadded).transpose()?;
+    let has_value = text.split_once('.').is_some_and(|it| it.1.contains(['=', '<', '>']));
+    in_brackets(text).or(has_value.then_some(text)).map(lone_field).transpose()?;
     Ok(WriteIntent { target: target(&one_name(text)?)?, remove: true, edits: Vec::new() })
 }
 
@@ -403,6 +418,16 @@ mod tests {
         assert_eq!(condition(r#""e. n"=null"#), Ok(when("e", " n").is_absent()));
         assert_eq!(condition("St. John.net kg = 1"), Ok(when("St. John", "net kg").equals(1)));
         assert_eq!(change("No. of items=3"), Ok(("No. of items".into(), Some(3.into()))));
+    }
+
+    #[test]
+    fn a_value_is_refused_where_only_a_name_is_taken() {
+        for name in ["e.holder=null", "e.kg>=1.5", "e.n != 1", "e.holder="] {
+            assert!(read(&format!("{name}@7")).is_err(), "{name}");
+            assert!(copy(&format!("a.n={name}")).is_err() && remove(name).is_err(), "{name}");
+        }
+        assert!(read("kg=1.5@7").is_err());
+        assert!(read(r#""day=1.n"@7"#).is_ok() && remove("day=1").is_ok());
     }
 
     #[test]
