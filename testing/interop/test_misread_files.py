@@ -202,6 +202,17 @@ def test_a_tab_beside_a_comma_is_padding(load: Importer, text: str) -> None:
     assert load(text) == {"a": {"kg": 1}}
 
 
+@pytest.mark.parametrize("delimiter", ",;|")
+def test_tabs_on_both_sides_make_no_column_of_a_delimiter(load: Importer, delimiter: str) -> None:
+    assert (load("id~kg\na~1\n".replace("~", f"\t{delimiter}\t")), load.status) == ({}, 1)
+    assert "the key has spaces around it" in load.said
+
+
+@pytest.mark.parametrize("rows", ["a;1\nb;1\nc;2,5", "c;2,5\na;1\nb;1", "a 1\nb 1\nc 2,5"])
+def test_rows_of_one_cell_are_not_outvoted(load: Importer, rows: str) -> None:
+    assert load(f"id,kg\n{rows}\n") == {} and "more rows have 1" in load.said
+
+
 def test_a_tab_is_part_of_a_name_if_no_row_has_one(load: Importer) -> None:
     assert load("id,net\tkg\na,1\n") == {"a": {"net\tkg": 1}}
     assert load("id,net\tkg\na,1\nb,2\t\n") == {}

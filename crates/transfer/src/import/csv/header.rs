@@ -55,7 +55,7 @@ impl Header {
         let samples: Vec<_> =
             DELIMITERS.iter().map(|it| Sample::new(&text, *it, options)).try_collect()?;
         let mut all = Vec::from_iter(samples.iter().flat_map(Sample::candidates));
-        all.retain(|it| !it.splits_a_file_of_tabs());
+        all.retain(|it| !it.splits_a_file_of_tabs() && !it.has_column_of_delimiters());
         if let Some(line) = options.header_line {
             all.retain(|it| it.record.line == line);
             ensure!(!all.is_empty(), "no row starts on line {line}, for --header-line");
@@ -111,6 +111,14 @@ impl Header {
     /// Whether a record is below the header, and no repeat of it, as joined files have.
     pub(super) fn has_row(&self, record: &Record) -> bool {
         record.line > self.record.line && !labels(record).eq(labels(&self.record))
+    }
+
+    /// Whether a record is below the header, and no delimiter would divide it.
+    pub(super) fn may_be_footer(&self, record: &Record) -> bool {
+        record.line > self.record.line
+            && self.record.width() > 1
+            && record.cells.len() == 1
+            && !record.cells[0].iter().any(|byte| DELIMITERS.contains(byte))
     }
 
     /// Fails if a later record may be a header too. `columns` has what the rows between them show.
@@ -307,6 +315,14 @@ impl Candidate<'_> {
                 utf8(own).is_ok_and(|it| !options.is_null(it) && !may_stand_for_a_number(it))
                     && self.below.iter().all(|row| labels(row).nth(at) != Some(own))
             })
+    }
+
+    /// Whether the tabs that divide it only pad another delimiter, in it and in the row below.
+    fn has_column_of_delimiters(&self) -> bool {
+        let mut pairs = labels(self.record).zip(self.below.iter().take(1).flat_map(labels));
+        self.dialect.delimiter == b'\t'
+            && pairs
+                .any(|(name, cell)| name == cell && matches!(name, [it] if DELIMITERS.contains(it)))
     }
 
     /// Names often have commas in them, but a tab outside quotes is there to divide them, unless

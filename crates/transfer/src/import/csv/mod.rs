@@ -95,10 +95,16 @@ impl CsvFile {
     fn row_cells(path: &Path, header: &Header, options: &ImportOptions) -> Result<usize> {
         let mut records = Records::new(TextFile::open(path, options.encoding)?, header.dialect);
         let (own, mut lengths) = (header.names.len(), BTreeMap::new());
+        // The lines of one cell since the last row, and the first of them. A footer's are no rows.
+        let mut footer = None;
         while let Some(record) = records.next()? {
             let found = record.cells.len();
-            // A footer's lines are no rows of any length.
-            if header.has_row(record) && (found > 1 || header.record.width() == 1) {
+            if header.may_be_footer(record) {
+                footer.get_or_insert((0, record.line)).0 += 1;
+            } else if header.has_row(record) {
+                if let Some((lines, first)) = footer.take() {
+                    lengths.entry((1, false)).or_insert((0, first)).0 += lines;
+                }
                 let is_whole = found >= header.record.width() && record.width() <= own;
                 let (rows, _first_line) =
                     lengths.entry((found, is_whole)).or_insert((0_u64, record.line));
