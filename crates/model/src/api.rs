@@ -346,6 +346,11 @@ impl Call {
         }
     }
 
+    /// The first page of a scan that no watch follows.
+    pub fn scan(filter: KeyFilter, limit: u32, at: At) -> Self {
+        Self::Scan { filter, after: None, after_attribute: None, limit, at, for_watch: false }
+    }
+
     /// Makes a pipelined read a plain one, and returns whether it was.
     pub fn unpipeline(&mut self) -> bool {
         let Self::PipelinedRead { entities, at } = self else { return false };

@@ -98,17 +98,7 @@ impl ScanCursor {
         let time = if let At::Time(time) = at { Some(time) } else { None };
         let mut question = ScanQuestion { time, ..ScanQuestion::of(&filter) };
         let Some(PageToken(token)) = page else {
-            return Ok((
-                Call::Scan {
-                    filter,
-                    after: None,
-                    after_attribute: None,
-                    limit,
-                    at,
-                    for_watch: false,
-                },
-                question,
-            ));
+            return Ok((Call::scan(filter, limit, at), question));
         };
         let cursor = codec::from_text::<Self>(Format::PageToken, &token).ok().filter(|it| {
             let fits = |origin: &ScanOrigin| origin.fits(question, bookmark.as_ref());

@@ -32,14 +32,7 @@ async fn an_import_leaves_position_zero_empty_and_overtakes_what_was_read_there(
         [
             Call::Read { entities: vec![("e".into(), Selection::All)], at },
             Call::History { entity: "e".into(), limit, page: None, at },
-            Call::Scan {
-                filter: filter(),
-                after: None,
-                after_attribute: None,
-                limit,
-                at,
-                for_watch: false,
-            },
+            Call::scan(filter(), limit, at),
             Call::Search { search, limit, page: None, at },
         ]
     };

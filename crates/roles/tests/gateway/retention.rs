@@ -26,14 +26,7 @@ fn pinned_calls() -> [(Call, QueryAnswer); 3] {
             QueryAnswer::Hits { hits: Vec::new(), more: false },
         ),
         (
-            Call::Scan {
-                filter: filter(),
-                after: None,
-                after_attribute: None,
-                limit,
-                at,
-                for_watch: false,
-            },
+            Call::scan(filter(), limit, at),
             QueryAnswer::Scanned { entities: Vec::new(), more: false, partial: false },
         ),
     ]

@@ -52,14 +52,7 @@ pub async fn export(
     let file = folder.join(FILE_NAME);
     ensure!(!file.exists(), "{} exists; remove it, or choose another folder", file.display());
     let filter = KeyFilter { prefix, ..KeyFilter::default() };
-    let first = Call::Scan {
-        filter: filter.clone(),
-        after: None,
-        after_attribute: None,
-        limit: 1,
-        at,
-        for_watch: false,
-    };
+    let first = Call::scan(filter.clone(), 1, at);
     let Reply::Scan { position, .. } = client.call(first).await?.reply else {
         bail!("the gateway gave the wrong kind of reply")
     };

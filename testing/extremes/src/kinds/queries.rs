@@ -108,14 +108,7 @@ pub(super) fn watches(rng: &mut EdgeRng) -> Plan {
     let plan = Plan::new(about, limits::PAGE as usize, move |limit, _| {
         let (filter, limit, at) = (filter.clone(), limit as u32, At::Recent);
         match scans {
-            true => Call::Scan {
-                filter,
-                after: None,
-                after_attribute: None,
-                limit,
-                at,
-                for_watch: false,
-            },
+            true => Call::scan(filter, limit, at),
             false => Call::Events { filter, after: Some(Position::ZERO), limit },
         }
     });

@@ -116,14 +116,7 @@ impl SimClient {
             Action::Scan => {
                 let (filter, at) = (data::filter(&mut self.rng), self.any_snapshot());
                 let limit = self.rng.pick(&[1, 3, 100]);
-                let scan = Call::Scan {
-                    filter,
-                    after: None,
-                    after_attribute: None,
-                    limit,
-                    at,
-                    for_watch: false,
-                };
+                let scan = Call::scan(filter, limit, at);
                 self.page_through(scan, PAGES).await;
             }
             Action::Watch => self.watch().await,

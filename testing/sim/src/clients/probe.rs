@@ -129,17 +129,8 @@ pub(crate) async fn read_final_state(sim: Sim, region: Region) {
     let mut client = SimClient::new(&sim, region, "auditor");
     let (at, limit) = (At::AtLeast(sim.world().oracle.head()), 1_000);
     let search = Search { text: "fish".into(), ..Search::default() };
-    let mut calls = vec![
-        Call::Verify { resume: None },
-        Call::Scan {
-            filter: KeyFilter::default(),
-            after: None,
-            after_attribute: None,
-            limit,
-            at,
-            for_watch: false,
-        },
-    ];
+    let mut calls =
+        vec![Call::Verify { resume: None }, Call::scan(KeyFilter::default(), limit, at)];
     let search = Call::Search { search, limit, page: None, at };
     if sim.world().cluster().attributes().text.is_empty() {
         // The oracle checks that it is refused.

@@ -19,14 +19,7 @@ fn calls_naming(position: Position) -> Vec<Call> {
             read_at(at),
             Call::History { entity: "slot/7".into(), limit: 1, page: None, at },
             Call::Search { search, limit: 1, page: None, at },
-            Call::Scan {
-                filter: filter(),
-                after: None,
-                after_attribute: None,
-                limit: 1,
-                at,
-                for_watch: false,
-            },
+            Call::scan(filter(), 1, at),
         ]);
     }
     calls.push(take_as_read_at(position));
