@@ -23,6 +23,7 @@ mod ranges;
 mod read;
 mod row;
 mod store;
+mod subscribers;
 mod write;
 
 use std::path::Path;
