@@ -162,6 +162,7 @@ impl Catalog {
     }
 
     /// Reads the manifest, given the size of each file on the blob store.
+    #[cfg(feature = "s3")]
     pub(super) fn load(blobs: &dyn BlobStore, sizes: &BTreeMap<String, u64>) -> Result<Self> {
         let catalog = Self::load_to_extend(blobs, sizes)?;
         catalog.require_whole().map(|()| catalog)
