@@ -14,4 +14,4 @@ Progress is named for the work and then the cluster. An import does not begin wh
 
 ## Cost
 An import that was abandoned in one cluster needs `--restart` in an unrelated one.
-It does so each time, until the file that the message names is deleted. `--restart` cannot delete that, or the first cluster's import would begin again in silence.
+It does so [until one has finished there](finished-restart-still-blocks.md).

@@ -273,6 +273,7 @@ def test_an_import_does_not_begin_again_by_itself_after_a_restore(
         assert "has been restored" in failure(cluster, *words)
         assert values(cluster, "") == {"a": {"status": "delivered"}}
         assert cluster.run(*words, "--restart")["rows"] == 1
+        assert [cluster.run(*words)["rows"] for _ in range(2)] == [1, 1]
 
 
 def test_nor_beside_the_progress_of_an_earlier_release(tmp_path: Path) -> None:

@@ -20,6 +20,8 @@ use crate::checksum;
 
 /// Another release may make other writes of the same files.
 const RELEASE: &str = env!("CARGO_PKG_VERSION");
+/// The extension of a file that lists the states of other clusters' progress, as of a finished import.
+const OVERRULED: &str = "overruled";
 pub(super) const RESTART_ADVICE: &str = "--restart writes every row again, over any newer values";
 
 /// A file's full path, and a hash of its bytes and of the columns that its folders give it.
@@ -61,6 +63,8 @@ pub(super) struct Attempt {
 
 pub(super) struct Checkpoint {
     path: PathBuf,
+    /// How its name begins in any cluster.
+    stem: String,
     /// So that one import does not run twice at once.
     _lock: File,
     progress: Mutex<Progress>,
@@ -100,9 +104,15 @@ impl Checkpoint {
             earlier.check_resumable_by(&resume.holder, now)?;
             progress = Progress { holder: progress.holder, ..earlier };
         } else if !resume.restart {
-            check_none_is_unfinished(&resume.folder, &stem)?;
+            check_none_is_unfinished(&path, &stem)?;
         }
-        Ok(Self { path, _lock: lock, progress: Mutex::new(progress), saved: Mutex::default() })
+        Ok(Self {
+            path,
+            stem,
+            _lock: lock,
+            progress: Mutex::new(progress),
+            saved: Mutex::default(),
+        })
     }
 
     pub(super) fn progress(&self) -> Progress {
@@ -142,6 +152,23 @@ impl Checkpoint {
         Ok(())
     }
 
+    /// This cluster has every row, whatever the same import has left unfinished in others. Their
+    /// progress stays, or they would begin again in silence.
+    pub(super) fn overrule_others(&self) -> Result<()> {
+        let (note, mut others) = (self.path.with_extension(OVERRULED), Vec::new());
+        for entry in fs::read_dir(self.path.with_file_name("."))? {
+            let path = entry?.path();
+            if is_progress(&path, &self.stem) && path.file_name() != self.path.file_name() {
+                others.extend(state_of(&path));
+            }
+        }
+        if !others.is_empty() || note.exists() {
+            fs::write(&note, others.join("\n"))
+                .with_context(|| format!("cannot write {}", note.display()))?;
+        }
+        Ok(())
+    }
+
     pub(super) fn remove(&self) -> Result<()> {
         fs::remove_file(&self.path)
             .and_then(|()| fs::remove_file(self.path.with_extension("lock")))
@@ -149,9 +176,21 @@ impl Checkpoint {
     }
 }
 
+fn is_progress(path: &Path, stem: &str) -> bool {
+    let name = path.file_name().unwrap_or_default().to_string_lossy();
+    name.starts_with(stem) && name.ends_with(".json")
+}
+
+/// It changes whenever that import goes on.
+fn state_of(progress: &Path) -> Option<String> {
+    Some(format!("{:016x}", codec::fingerprint(&fs::read(progress).ok()?)))
+}
+
 /// A restore may give a cluster another id. Nothing then tells it from one that has none of the rows.
-fn check_none_is_unfinished(folder: &Path, stem: &str) -> Result<()> {
-    for entry in fs::read_dir(folder)? {
+fn check_none_is_unfinished(own: &Path, stem: &str) -> Result<()> {
+    let overruled = fs::read_to_string(own.with_extension(OVERRULED)).unwrap_or_default();
+    let is_overruled = |path: &Path| state_of(path).is_some_and(|it| overruled.contains(&it));
+    for entry in fs::read_dir(own.parent().expect("it is in a folder"))? {
         let path = entry?.path();
         let name = path.file_name().unwrap_or_default().to_string_lossy();
         // Its name has one hash, from which neither its files nor its cluster can be told.
@@ -162,7 +201,7 @@ fn check_none_is_unfinished(folder: &Path, stem: &str) -> Result<()> {
              release, or if it has been given up, delete {}; {RESTART_ADVICE}",
             path.display()
         );
-        if !name.starts_with(stem) || !name.ends_with(".json") {
+        if !is_progress(&path, stem) || is_overruled(&path) {
             continue;
         }
         // One file may go to two clusters at once.

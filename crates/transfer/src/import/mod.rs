@@ -105,6 +105,7 @@ pub struct Imported {
 impl Imported {
     /// Call it once the user has the result. Until then, the same import writes nothing more.
     pub fn forget_progress(self) -> Result<()> {
+        self.checkpoint.overrule_others()?;
         self.checkpoint.remove()
     }
 }
