@@ -219,6 +219,7 @@ impl Cluster {
         if self.postgres(role).is_some() {
             self.may_keep_in_postgres((what, Some(role)), to)?;
         }
+        self.may_number_successor(role, to)?;
         if role.lane().is_some() {
             let others = self.lanes().map(|lane| role.in_lane(lane)).filter(|it| *it != role);
             let zone = |node: usize| self.nodes()[node].zone.as_ref();
@@ -231,6 +232,14 @@ impl Cluster {
             );
         }
         Ok(from)
+    }
+
+    /// Checks that a number is left for the role's new holder, if its move to this node needs one.
+    pub fn may_number_successor(&self, role: Peer, to: usize) -> Result<(), ChangeError> {
+        if role.lane().is_none() && !self.shares_schema(role, to) {
+            self.next_number(role)?;
+        }
+        Ok(())
     }
 
     fn present(&self, node: usize) -> Result<&NodeConfig, ChangeError> {
@@ -353,14 +362,19 @@ impl Cluster {
         Ok(())
     }
 
-    /// Takes the next number for a store or a gateway like this one.
-    fn next_holder(&mut self, like: Peer) -> Result<Peer, ChangeError> {
+    fn next_number(&self, like: Peer) -> Result<u16, ChangeError> {
         let (role, region) = (RoleName::from(like), like.region());
         let most = if role == RoleName::Gateway { u16::MAX } else { u16::from(u8::MAX) + 1 };
-        let count = self.config.holders[region.index()].entry(role).or_default();
-        allow!(*count < most, "{role} has had {most} holders in its region, and can have no more");
-        *count += 1;
-        Ok(role.nth(region, *count - 1))
+        let count = self.config.holders[region.index()].get(&role).copied().unwrap_or_default();
+        allow!(count < most, "{role} has had {most} holders in its region, and can have no more");
+        Ok(count)
+    }
+
+    /// Takes the next number for a store or a gateway like this one.
+    fn next_holder(&mut self, like: Peer) -> Result<Peer, ChangeError> {
+        let (role, region, number) = (RoleName::from(like), like.region(), self.next_number(like)?);
+        self.config.holders[region.index()].insert(role, number + 1);
+        Ok(role.nth(region, number))
     }
 
     fn set_host(&mut self, peer: Peer, host: Option<usize>) {

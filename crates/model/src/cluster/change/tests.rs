@@ -211,6 +211,17 @@ fn no_node_is_admitted_beside_one_that_it_could_not_dial() {
     assert!(refusal.unwrap_err().to_string().contains("east-1 has no fixed port"));
 }
 
+/// So no change that is later lost can have placed one, and every node knows where they all are.
+#[test]
+fn a_regions_only_hub_never_moves() {
+    let mut cluster = lone_node("host:1", "host:2");
+    cluster.apply(&admit("east-2", "east", None)).unwrap();
+    for is_repair in [false, true] {
+        let refusal = begin(&mut cluster, hub(0, 0), 1, is_repair).unwrap_err();
+        assert!(refusal.to_string().contains("only one replica"), "{refusal}");
+    }
+}
+
 #[test]
 fn a_node_that_is_alone_again_goes_by_its_own_settings() {
     let (mut logged, edited) = (lone_node("host:1", "host:2"), lone_node("host:3", "host:2"));
