@@ -160,7 +160,7 @@ impl Placement {
         }
     }
 
-    /// Adds a set of shards, each with as many copies as those that serve have.
+    /// Adds a set of shards, each with as many copies as those that serve have, in as many zones.
     pub fn build(
         &mut self,
         kind: StoreKind,
@@ -178,12 +178,16 @@ impl Placement {
         for region in self.cluster.regions() {
             let is_own =
                 |it: &Peer| self.cluster.is_incumbent(*it) && self.cluster.postgres(*it).is_none();
-            let copies = |role| self.cluster.holders(region, role).filter(is_own).count();
-            let copies = old.roles().map(copies).max().expect("a set has shards");
+            let own = |role| self.cluster.holders(region, role).filter(is_own);
+            let copies = old.roles().map(|it| own(it).count()).max().expect("a set has shards");
+            let zone = |copy| self.cluster.nodes()[self.cluster.host(copy)?].zone.as_ref();
+            let zones = |role| BTreeSet::from_iter(own(role).filter_map(zone)).len();
+            let zones = old.roles().map(zones).max().expect("a set has shards");
             for (nth, hosts) in (0..).zip(&mut plan.hosts) {
                 let stripe = Stripe(nth / (count / self.cluster.file().stripes));
-                for _ in 0..copies {
-                    let node = self.host_for((kind, region, stripe), hosts, (&added, each))?;
+                for copy in 0..copies {
+                    let others = (&*hosts, copy < zones);
+                    let node = self.host_for((kind, region, stripe), others, (&added, each))?;
                     *added.entry(node).or_default() += 1;
                     hosts.insert(node);
                 }
@@ -195,12 +199,13 @@ impl Placement {
         self.apply(Change::Build(plan.into()))
     }
 
-    /// For one more copy of a new shard that `hosts` have. Each node has been `added` so many copies of
-    /// its set, of `each` bytes. Nodes that have no store are used last: they are spares, or for other work.
+    /// For one more copy of a new shard that `hosts` have, which may need a zone of its own. Each node has
+    /// been `added` so many copies of its set, of `each` bytes. Nodes that have no store are used last: they
+    /// are spares, or for other work.
     fn host_for(
         &self,
         (kind, region, stripe): (StoreKind, Region, Stripe),
-        hosts: &BTreeSet<usize>,
+        (hosts, needs_own_zone): (&BTreeSet<usize>, bool),
         (added, each): (&BTreeMap<usize, u32>, u64),
     ) -> Result<usize, ChangeError> {
         let (cluster, old) = (&self.cluster, self.cluster.serving(kind));
@@ -210,19 +215,20 @@ impl Placement {
                 && !hosts.contains(node)
                 && (kind != StoreKind::Kv || cluster.nodes()[*node].postgres.is_none())
         }));
+        let is_beside = |node: usize| {
+            let NodeConfig { region, zone, .. } = &cluster.nodes()[node];
+            let mut others = hosts.iter().map(|other| &cluster.nodes()[*other]);
+            zone.is_some() && others.any(|other| (&other.region, &other.zone) == (region, zone))
+        };
+        let is_narrowed = nodes.extract_if(.., |it| needs_own_zone && is_beside(*it)).count() > 0;
         nodes.sort_by_cached_key(|&node| {
             let config = &cluster.nodes()[node];
-            let is_beside = |other: &usize| {
-                let other = &cluster.nodes()[*other];
-                config.zone.is_some()
-                    && (&other.region, &other.zone) == (&config.region, &config.zone)
-            };
             let roles = || config.roles.iter().copied();
             let staying = roles().filter(|role| self.is_lasting(*role) && !old.has(*role));
             let new = copies(node) * weight(RoleName::Store(kind, old.first));
             (
                 !roles().any(|role| matches!(role, RoleName::Store(..))),
-                hosts.iter().any(is_beside),
+                is_beside(node),
                 self.per_core(node, staying.map(weight).sum::<u32>() + new),
                 !config.roles.contains(&RoleName::Stripe(stripe)),
             )
@@ -240,7 +246,9 @@ impl Placement {
         };
         first_fit(&nodes, fits).map_err(|why| {
             let region = cluster.region_name(region);
-            ChangeError::Refused(format!("no node of {region} can take a new {kind} shard: {why}"))
+            let apart = if is_narrowed { " in a zone apart from its other copies" } else { "" };
+            let what = format!("a new {kind} shard{apart}");
+            ChangeError::Refused(format!("no node of {region} can take {what}: {why}"))
         })
     }
 
