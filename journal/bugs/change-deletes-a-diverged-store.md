@@ -18,4 +18,10 @@ So the node also [marks the folder](../../crates/server/src/folder/disputes.rs) 
 
 ## Cost
 The change waits until the operator has emptied that folder. A marked folder stays until the operator deletes it.
-A store whose node was down from before the log was put back until after its role had moved is never compared with the log, and its folder goes as any other.
+
+## The marker
+A second reader found that it was not synced, that a failure to write it was silent, and that one lagging replica could have a sound store marked.
+It is now synced, off the role's thread, and a failure is logged and tried again. Only a store that has `diverged` is marked, which takes most of its stripe's replicas.
+[Every old folder is compared with the log](put-back-deletes-a-moved-store.md) before it goes, which covers the rest.
+
+Test: `a_dispute_and_its_end_outlive_a_power_loss`, in `crates/server/src/folder/disputes.rs`.

@@ -117,6 +117,7 @@ fn status(cluster: &Cluster, index: usize, count: u64) -> NodeStatus {
         Peer::Hub { .. } => Status::Hub(HubStatus {
             time_ahead: None,
             logged: None,
+            history: Default::default(),
             ids: Default::default(),
             health,
             sequencer: group.clone(),

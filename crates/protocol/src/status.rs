@@ -1,12 +1,14 @@
 //! The status that a role reports, for `meridian status`, the metrics and the simulator.
 
 use std::fmt;
+use std::sync::Arc;
 use std::time::Duration;
 
 use meridian_flow::{Resource, ResourceStatus};
 use meridian_model::cluster::Version;
 use meridian_model::{
-    BlockId, EntryCounts, Epoch, Index, Key, LogTime, Name, Peer, Position, Stripe, Timeline,
+    BlockId, EntryCounts, Epoch, Index, Key, LogHistory, LogTime, Name, Peer, Position, Stripe,
+    Timeline,
 };
 use serde::{Deserialize, Serialize};
 
@@ -86,6 +88,9 @@ pub struct HubStatus {
     pub certified: Watermark,
     /// Through `certified`.
     pub entries: EntryCounts,
+    /// Through `certified`. It stays on the hub's node.
+    #[serde(skip)]
+    pub history: Arc<LogHistory>,
     /// Entries of this region's log that are sealed but have no position yet.
     pub backlog: u64,
     /// To each region; `None` if it cannot be reached.

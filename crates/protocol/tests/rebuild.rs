@@ -44,6 +44,7 @@ fn status(peer: Peer, epoch: Epoch, leader: Peer) -> Option<(Peer, Status)> {
         Peer::Hub { .. } => Status::Hub(HubStatus {
             time_ahead: None,
             logged: None,
+            history: Default::default(),
             ids: Default::default(),
             entries: Default::default(),
             resources: Vec::new(),

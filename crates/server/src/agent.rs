@@ -45,6 +45,7 @@ pub(crate) async fn run(supervisor: &mut Supervisor, repair_after: Duration) -> 
         let own = NodeReport {
             roles: roles.clone(),
             leftovers: supervisor.leftovers().await?,
+            leftover_points: supervisor.leftover_points(),
             disk: admin.disk_use(),
             balancer_names: keyring.and_then(|it| it.status().balancer_names),
             ..NodeReport::default()

@@ -8,7 +8,7 @@ use anyhow::{Context, Result};
 use axum::Router;
 use meridian_api::trust::Keyring;
 use meridian_model::cluster::{Membership, RoleName, Version};
-use meridian_model::{Cluster, Peer};
+use meridian_model::{Cluster, LogPoint, Peer};
 use meridian_protocol::Input;
 use meridian_steward::Impasse;
 use meridian_storage::space::{SpaceLevel, is_full};
@@ -23,6 +23,7 @@ use tokio::time::{Instant, timeout_at};
 use crate::admin::Admin;
 use crate::client_port::ClientPort;
 use crate::folder::NodeFolder;
+use crate::folder::configuration::Leftovers;
 use crate::host::{NodeClock, RoleHost, Throttle};
 use crate::inbox::InboxItem;
 use crate::metrics::Metrics;
@@ -32,6 +33,8 @@ use crate::transport::{NodeLayout, Transport};
 
 /// After this the node goes on hearing of changes, while a role closes.
 const CLOSING_PATIENCE: Duration = Duration::from_secs(1);
+/// After this `status` names the role.
+const SLOW_CLOSING: Duration = Duration::from_secs(10);
 
 /// What a node is started with.
 pub(crate) struct NodeParts {
@@ -57,8 +60,7 @@ pub(crate) struct Supervisor {
     /// False while there is no room to save the configuration that the node has adopted, or a role that it
     /// has lost is still closing.
     pub(crate) is_saved: bool,
-    /// The folders of roles that are no longer placed here.
-    leftovers: BTreeSet<RoleName>,
+    leftovers: Leftovers,
     deletions: BTreeMap<RoleName, JoinHandle<()>>,
     /// The leftovers that have been logged as impossible to rename.
     immovable: BTreeSet<RoleName>,
@@ -68,8 +70,8 @@ pub(crate) struct Supervisor {
     digests: Arc<Throttle>,
     log_pool: Arc<LogPool>,
     running: BTreeMap<Peer, JoinHandle<()>>,
-    /// Roles that have been retired, and still have their folders open.
-    closing: Vec<(Peer, JoinHandle<()>)>,
+    /// Roles that have been retired, and still have their folders open. With when they were retired.
+    closing: Vec<(Peer, JoinHandle<()>, Instant)>,
     /// Replicas that are not started, since the node began without its configuration and with another
     /// lane's folder.
     held_back: BTreeSet<Peer>,
@@ -86,7 +88,7 @@ impl Supervisor {
     ) -> Result<Self> {
         let (metrics, resources) = (Metrics::default(), resources(&cluster, index, cores, &folder));
         let clock = NodeClock::start(&cluster, cluster.region_of(index));
-        let folders = folder.role_folders(&cluster, index);
+        let leftovers = folder.leftovers(&cluster, index, &[]);
         let is_misplaced = |role: &Peer| folder.has_another_lane_of(&cluster, *role);
         let held_back = cluster.hosted_by(index).filter(is_misplaced).collect();
         let transport = Transport::new(cluster, index, keyring, resources.queues(), &metrics);
@@ -95,7 +97,7 @@ impl Supervisor {
             clock,
             folder,
             is_saved: true,
-            leftovers: BTreeSet::new(),
+            leftovers,
             deletions: BTreeMap::new(),
             immovable: BTreeSet::new(),
             cores,
@@ -108,7 +110,6 @@ impl Supervisor {
             held_back,
             clients: ClientPort::new(clients, console, cores)?,
         };
-        supervisor.note_leftovers(folders);
         supervisor.start_roles(&resources)?;
         Ok(supervisor)
     }
@@ -145,11 +146,11 @@ impl Supervisor {
             }
         }
         let retired = self.running.extract_if(.., |role, _| !after.inboxes.contains_key(role));
-        let deadline = Instant::now() + CLOSING_PATIENCE;
+        let now = Instant::now();
         for (role, mut task) in Vec::from_iter(retired) {
-            match timeout_at(deadline, &mut task).await {
+            match timeout_at(now + CLOSING_PATIENCE, &mut task).await {
                 Ok(ended) => note_stopped(role, ended)?,
-                Err(_) => self.closing.push((role, task)),
+                Err(_) => self.closing.push((role, task, now)),
             }
         }
         self.save().await
@@ -175,7 +176,8 @@ impl Supervisor {
 
     /// Tries once to save the adopted configuration. If there is room, it starts the new roles.
     pub(crate) async fn save(&mut self) -> Result<()> {
-        for (role, task) in Vec::from_iter(self.closing.extract_if(.., |it| it.1.is_finished())) {
+        for (role, task, _) in Vec::from_iter(self.closing.extract_if(.., |it| it.1.is_finished()))
+        {
             note_stopped(role, task.await)?;
         }
         if !self.closing.is_empty() {
@@ -188,7 +190,7 @@ impl Supervisor {
         let (editions, index) = (cluster.editions(), self.admin.index);
         let resources = resources(&cluster, index, self.cores, &folder);
         let save = move || {
-            (folder.save_configuration(&cluster, index), folder.role_folders(&cluster, index))
+            (folder.save_configuration(&cluster, index), folder.leftovers(&cluster, index, &[]))
         };
         let (saved, folders) = spawn_blocking(save).await?;
         self.note_leftovers(folders);
@@ -205,13 +207,14 @@ impl Supervisor {
     /// A log cannot close while its last write waits for room.
     async fn make_room_to_close(&mut self) -> Result<()> {
         let (cluster, folder) = (self.admin.cluster(), Arc::clone(&self.folder));
-        let are_logs = self.closing.iter().all(|(role, _)| role.lane().is_some());
+        let are_logs = self.closing.iter().all(|(role, ..)| role.lane().is_some());
+        let closing = Vec::from_iter(self.closing.iter().map(|(role, ..)| RoleName::from(*role)));
         let index = self.admin.index;
         let make_room = move || {
             if are_logs && folder.space.level() == SpaceLevel::Full {
                 folder.delete_abandoned(&cluster, index);
             }
-            folder.role_folders(&cluster, index)
+            folder.leftovers(&cluster, index, &closing)
         };
         self.note_leftovers(spawn_blocking(make_room).await?);
         Ok(())
@@ -245,7 +248,7 @@ impl Supervisor {
 
     /// A folder that cannot be renamed stays a leftover, so the steward orders this again.
     pub(crate) async fn discard(&mut self, role: RoleName) -> Result<()> {
-        if self.leftovers.contains(&role)
+        if self.leftovers.contains_key(&role)
             && let Err(error) = self.begin_deleting(role).await?
             && self.immovable.insert(role)
         {
@@ -263,19 +266,33 @@ impl Supervisor {
         }
         let is_leaving = self.admin.cluster().membership(self.admin.index) == Membership::Leaving;
         let awaited =
-            self.leftovers.iter().filter(|it| !(is_leaving && self.immovable.contains(it)));
+            self.leftovers.keys().filter(|it| !(is_leaving && self.immovable.contains(it)));
         Ok(awaited.chain(self.deletions.keys()).copied().collect())
     }
 
-    /// The replicas that cannot move here, since an old folder of theirs will not go.
+    pub(crate) fn leftover_points(&self) -> BTreeMap<RoleName, LogPoint> {
+        self.leftovers.iter().filter_map(|(role, point)| Some((*role, (*point)?))).collect()
+    }
+
+    /// The replicas that cannot move here, since an old folder of theirs will not go; and the roles that
+    /// will not close.
     pub(crate) fn impasses(&self) -> Vec<Impasse> {
         let (cluster, index) = (self.admin.cluster(), self.admin.index);
         let coming = cluster.moves().iter().filter(|it| it.to == index && it.role.lane().is_some());
         let blocked = coming.map(|it| it.role.into()).filter(|it| self.immovable.contains(it));
         let name = &cluster.nodes()[index].name;
-        Vec::from_iter(blocked.map(|role: RoleName| {
-            Impasse::NoRoom(format!("{name} cannot rename its old folder of {role}; delete it"))
-        }))
+        let blocked = blocked.map(|role: RoleName| {
+            format!("{name} cannot rename its old folder of {role}; delete it")
+        });
+        let stuck = self.closing.iter().filter(|(.., since)| since.elapsed() >= SLOW_CLOSING);
+        let stuck = stuck.map(|(role, ..)| {
+            format!(
+                "{name} starts no role until its old {} has closed, which waits for its disk or \
+                 server; mend that, or restart {name}",
+                RoleName::from(*role)
+            )
+        });
+        blocked.chain(stuck).map(Impasse::NoRoom).collect()
     }
 
     /// Deleting may take minutes, and a node that answered no poll meanwhile would be taken for dead.
@@ -296,13 +313,9 @@ impl Supervisor {
         Ok(renamed.with_context(|| format!("cannot rename the old folder of {role}, to delete it")))
     }
 
-    fn note_leftovers(&mut self, folders: BTreeSet<RoleName>) {
-        let cluster = self.admin.cluster();
+    fn note_leftovers(&mut self, folders: Leftovers) {
+        self.immovable.retain(|role| folders.contains_key(role));
         self.leftovers = folders;
-        self.leftovers.retain(|role| !cluster.nodes()[self.admin.index].roles.contains(role));
-        self.leftovers
-            .retain(|role| self.closing.iter().all(|(it, _)| RoleName::from(*it) != *role));
-        self.immovable.retain(|role| self.leftovers.contains(role));
     }
 
     fn start_roles(&mut self, resources: &NodeResources) -> Result<()> {

@@ -391,7 +391,7 @@ impl Agent {
         let (version, mut orders) = (cluster.version(), Vec::new());
         if self.census.steward(cluster, hub.region()) == Some(hub) {
             let Self { ref census, repair_after, linger, .. } = *self;
-            let at = Situation { now, cluster, census, repair_after, linger };
+            let at = Situation { now, cluster, census, hub: own.role(hub), repair_after, linger };
             let changes = self.steward.next(at, hub.region(), &mut orders);
             if !changes.is_empty() {
                 let amend = NodeMessage::Amend(Amendment { expects: version, changes });

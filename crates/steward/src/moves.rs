@@ -5,8 +5,8 @@
 
 use std::time::Duration;
 
-use meridian_model::cluster::{Membership, Move, Stage, Version};
-use meridian_model::{Cluster, FoldNumber, Index, Instant, Peer, StoreKind};
+use meridian_model::cluster::{Membership, Move, RoleName, Stage, Version};
+use meridian_model::{Cluster, FoldNumber, Index, Instant, LogPoint, Peer, StoreKind};
 use meridian_protocol::planted::Bug;
 
 use crate::census::Census;
@@ -64,6 +64,8 @@ pub(crate) struct Situation<'a> {
     pub(crate) now: Instant,
     pub(crate) cluster: &'a Cluster,
     pub(crate) census: &'a Census,
+    /// The steward's own.
+    pub(crate) hub: Option<&'a RoleReport>,
     pub(crate) repair_after: Duration,
     pub(crate) linger: Duration,
 }
@@ -81,6 +83,21 @@ impl Situation<'_> {
             || (is_stream(role)
                 && is_leaving
                 && self.census.is_dead(self.cluster, from, REPAIR_AFTER))
+    }
+
+    /// Whether the log has all that one of a node's old folders does. `None` while the hub cannot tell.
+    pub(crate) fn log_has(&self, report: &NodeReport, leftover: RoleName) -> Option<bool> {
+        let Some(&point) = report.leftover_points.get(&leftover) else { return Some(true) };
+        let (history, timeline) = (self.hub?.history.as_ref()?, self.hub?.certified_timeline());
+        let end = history.end();
+        let end = LogPoint { timeline: end.timeline.max(timeline.unwrap_or_default()), ..end };
+        if history.contradicts(point) || end.rules_out(point) {
+            return Some(false);
+        }
+        // A hub on a full disk may stay behind until this folder goes. But if the role had left by a fold
+        // of the folder's own timeline, the log has that timeline through the role's end.
+        let has_left_since = point.timeline == self.cluster.version().timeline;
+        (point.position <= end.position || has_left_since).then_some(true)
     }
 
     /// Whether the role's node is known to be low on space.
@@ -130,12 +147,14 @@ impl StageWatch {
         let is_unwanted = cluster.membership(it.to) != Membership::Member || is_needless_repair;
         let is_now_a_repair = self.has_become_a_repair(at);
         let is_awaited = !is_unwanted && self.may_have_the_last_copy(at);
-        if (at.is_dead(it.to) && !is_awaited) || (is_unwanted && !it.has_begun()) {
+        let is_void = is_unwanted || cluster.may_number_successor(it.role, it.to).is_err();
+        if (at.is_dead(it.to) && !is_awaited) || (is_void && !it.has_begun()) {
             return Decision::Abandon;
         } else if is_now_a_repair
             || (it.has_begun()
                 && (can_go_back || (it.stage == Stage::HandingOver && !is_awaited))
-                && self.is_held_up(at))
+                && self.is_held_up(at)
+                && (is_unwanted || !self.fills_in_nobodys_way(cluster)))
         {
             return Decision::Retry;
         }
@@ -151,6 +170,16 @@ impl StageWatch {
             (Some(store), Some(barrier)) => Decision::AwaitSave(store, barrier.fold.next()),
             _ => Decision::Wait,
         }
+    }
+
+    /// The old copy still serves, so another try would only use up one of the shard's few numbers.
+    fn fills_in_nobodys_way(&self, cluster: &Cluster) -> bool {
+        let Move { role, stage, .. } = self.subject;
+        let is_alike = |it: &&Move| RoleName::from(it.role) == role.into();
+        let mut alike = cluster.moves().iter().filter(is_alike);
+        matches!(role, Peer::Store { .. })
+            && stage == Stage::Joining
+            && alike.all(|it| it.role == role || it.role.region() != role.region())
     }
 
     /// A new stream waits for the old one unless its move is a repair, so that may have to begin again as one.

@@ -1,10 +1,11 @@
 //! What a node tells its region's stewards about itself.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
 use std::time::Duration;
 
 use meridian_model::cluster::{RoleName, Version};
-use meridian_model::{FoldNumber, Index, Peer};
+use meridian_model::{FoldNumber, Index, LogHistory, LogPoint, Peer, Timeline};
 use meridian_protocol::status::{LogCheck, LoggedConfiguration, Status};
 use meridian_protocol::{RegionHealth, ReplicaState};
 use serde::{Deserialize, Serialize};
@@ -20,6 +21,9 @@ pub struct NodeReport {
     pub roles: Vec<RoleReport>,
     /// The folders of roles that it does not run.
     pub leftovers: BTreeSet<RoleName>,
+    /// How far the stores among those had saved the log, if that can be read.
+    #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
+    pub leftover_points: BTreeMap<RoleName, LogPoint>,
     pub disk: Option<DiskUse>,
     /// Those that its certificate has, if that is known.
     pub balancer_names: Option<BTreeSet<String>>,
@@ -57,6 +61,9 @@ pub struct RoleReport {
     /// A hub's. This stays on its node too.
     #[serde(skip)]
     pub logged: Option<LoggedConfiguration>,
+    /// And so does this.
+    #[serde(skip)]
+    pub history: Option<Arc<LogHistory>>,
     /// Its region's own group first.
     pub groups: Vec<GroupReport>,
     /// How far it has certified, fed or applied the global log.
@@ -97,11 +104,18 @@ impl RoleReport {
             is_registered: hub
                 .is_some_and(|it| it.merger.replica_state == ReplicaState::Registered),
             logged: hub.and_then(|it| it.logged),
+            history: hub.map(|it| Arc::clone(&it.history)),
             groups: groups.collect(),
             reached,
             kept: if let Status::Store(store) = status { store.saved.fold } else { reached },
             unread_for: if let Status::Store(store) = status { store.unread_for } else { None },
         }
+    }
+
+    /// One that a hub's log had come to by the end of its history, which lists none that has no entry.
+    pub(crate) fn certified_timeline(&self) -> Option<Timeline> {
+        let committed = FoldNumber::from(self.groups.get(1)?.committed);
+        Some(self.logged.filter(|_| self.reached >= committed)?.timeline)
     }
 
     /// The last fold that it knows of, committed or not.

@@ -12,7 +12,7 @@ use serde::{Deserialize, Serialize};
 use crate::moves::{Decision, Situation, StageWatch};
 use crate::placement::has_data;
 use crate::sets::{SetWatch, lacks_a_shard};
-use crate::{NodeMessage, Placement, REPAIR_AFTER};
+use crate::{NodeMessage, NodeReport, Placement, REPAIR_AFTER};
 
 /// If more than one in so many of a region's nodes are silent, and more than one, the cause is
 /// probably one that will pass, such as a rack's power. Copying all their data would only add load.
@@ -107,6 +107,7 @@ impl Steward {
             let _ = changes.into_iter().try_for_each(|change| plan.apply(change));
         }
         self.impasses = empty_nodes(at, region, &mut plan);
+        self.impasses.extend(kept_folders(at));
         plan.changes.extend(self.pass_sets(at, region, orders));
         plan.changes
     }
@@ -183,12 +184,13 @@ pub(crate) fn empty_nodes(at: Situation<'_>, region: Region, plan: &mut Placemen
             }
             impasses.extend(outcome.err().map(|why| Impasse::NoRoom(why.to_string())));
         }
+        let must_delete =
+            |it: &NodeReport| it.leftovers.iter().any(|role| at.log_has(it, *role) != Some(false));
         let is_bare = census
             .report(node)
-            .is_some_and(|it| it.leftovers.is_empty() && it.version == cluster.version());
+            .is_some_and(|it| !must_delete(it) && it.version == cluster.version());
         // Nobody tells a removed node to delete its old folders, so a short silence is waited out.
-        let has_folders =
-            census.last_reports().any(|it| it.0 == node && !it.1.leftovers.is_empty());
+        let has_folders = census.last_reports().any(|it| it.0 == node && must_delete(it.1));
         let is_lost =
             census.is_absent(node) && (!has_folders || census.silence(node) >= at.repair_after);
         // A draining role has stopped, but its folder is no leftover until its move has ended.
@@ -216,7 +218,24 @@ fn drop_sql_copies(at: Situation<'_>, node: usize, plan: &mut Placement) {
     }
 }
 
-/// An old folder goes last: when no move could give its role back, and the holders are refilled.
+/// The old folders that may have the only copy of acked writes, until an operator has deleted them.
+fn kept_folders(at: Situation<'_>) -> impl Iterator<Item = Impasse> {
+    at.census.reports().flat_map(move |(node, report)| {
+        let exists = |role| report.disk.as_ref().is_none_or(|it| it.folders.contains_key(role));
+        let kept = report.leftovers.iter();
+        let kept = kept.filter(move |it| at.log_has(report, **it) == Some(false) && exists(*it));
+        let name = &at.cluster.nodes()[node].name;
+        kept.map(move |role| {
+            Impasse::NoRoom(format!(
+                "{name}'s old folder of {role} holds what the log has lost; copy it if you need \
+                 that, and delete it"
+            ))
+        })
+    })
+}
+
+/// An old folder goes last: when no move could give its role back, the holders are refilled, and the
+/// log is known to have all that it does.
 fn order_discards(at: Situation<'_>, region: Region, orders: &mut Vec<(usize, NodeMessage)>) {
     let Situation { cluster, census, .. } = at;
     for (node, report) in census.reports() {
@@ -239,8 +258,9 @@ fn order_discards(at: Situation<'_>, region: Region, orders: &mut Vec<(usize, No
             };
             let mut holders = heirs.into_iter().flat_map(|heir| cluster.holders(region, heir));
             if !moves().any(|it| it.has_begun() && [it.from, it.to].contains(&node))
-                && (is_abandoned_and_needless(at, region, role)
-                    || holders.all(|peer| is_whole(peer) || is_excused(peer)))
+                && (is_abandoned_and_needless(at, region, (report, role))
+                    || (at.log_has(report, role) == Some(true)
+                        && holders.all(|peer| is_whole(peer) || is_excused(peer))))
             {
                 orders.push((node, NodeMessage::Discard(cluster.version(), role)));
             }
@@ -249,19 +269,24 @@ fn order_discards(at: Situation<'_>, region: Region, orders: &mut Vec<(usize, No
     // A node with no room to save the configuration reports nothing, but hears orders.
     for (node, last) in census.last_reports().filter(|(node, _)| census.is_absent(*node)) {
         let folders = last.roles.iter().map(|it| it.peer.into()).chain(last.leftovers.clone());
-        let needless = folders.filter(|role| is_abandoned_and_needless(at, region, *role));
+        let needless = folders.filter(|role| is_abandoned_and_needless(at, region, (last, *role)));
         orders.extend(needless.map(|role| (node, NodeMessage::Discard(cluster.version(), role))));
     }
 }
 
 /// A set that never served goes at once, since it may be what has filled the disks. But an archive
 /// cannot be rebuilt, so one is kept unless each serving shard has a copy that lacks at most room.
-fn is_abandoned_and_needless(at: Situation<'_>, region: Region, role: RoleName) -> bool {
+fn is_abandoned_and_needless(
+    at: Situation<'_>,
+    region: Region,
+    (report, role): (&NodeReport, RoleName),
+) -> bool {
     let Situation { cluster, census, .. } = at;
     let Some(set) = cluster.set_of(role) else { return false };
     let is_whole = |copy| census.is_refilled(cluster, copy) || at.lacks_only_room(copy);
     let serving = cluster.serving(set.kind);
     cluster.is_abandoned(role)
+        && at.log_has(report, role) != Some(false)
         && (set.kind != StoreKind::Archive
             || serving.roles().all(|shard| cluster.holders(region, shard).any(is_whole)))
 }

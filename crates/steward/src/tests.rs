@@ -85,12 +85,12 @@ fn a_replacement_that_a_repair_has_taken_is_refused_with_the_dead_nodes_name() {
     assert!(refusal.contains("The repair of east-3 has taken spare-0"), "{refusal}");
 }
 
-#[test]
-fn only_a_repair_leaves_a_shard_in_fewer_zones() {
+/// Each shard has a copy on a1 and on b1. A node's zone is its first letter.
+fn with_two_zones([first, second]: [&str; 2]) -> Cluster {
     let mut file = ClusterFile::compact(ClusterId(1), &["east"], 3, 1);
     let stores = StoreKind::ALL.map(|kind| RoleName::Store(kind, Shard(0)));
     file.nodes.iter_mut().for_each(|node| node.roles.retain(|role| !stores.contains(role)));
-    for (name, roles) in [("a1", &stores[..]), ("b1", &stores), ("a2", &[]), ("a3", &[])] {
+    for (name, roles) in [("a1", &stores[..]), ("b1", &stores), (first, &[]), (second, &[])] {
         let (zone, region, roles) = (Some(name[..1].into()), "east".into(), roles.into());
         file.nodes.push(NodeConfig {
             name: name.into(),
@@ -100,7 +100,12 @@ fn only_a_repair_leaves_a_shard_in_fewer_zones() {
             ..Default::default()
         });
     }
-    let cluster = Cluster::new(file).unwrap();
+    Cluster::new(file).unwrap()
+}
+
+#[test]
+fn only_a_repair_leaves_a_shard_in_fewer_zones() {
+    let (cluster, stores) = (with_two_zones(["a2", "a3"]), StoreKind::ALL);
     let [b1, a2, a3] = ["b1", "a2", "a3"].map(|name| cluster.node_named(name).unwrap());
     let mut plan = Placement::new(&cluster, [], []);
     plan.fill(&[a2, a3]);
@@ -108,6 +113,33 @@ fn only_a_repair_leaves_a_shard_in_fewer_zones() {
     let refusal = Placement::new(&cluster, [], []).bequeath(b1, a2).unwrap_err().to_string();
     assert!(refusal.contains("a2 is not in a zone apart"), "{refusal}");
     assert_eq!(Placement::new(&cluster, [b1], []).bequeath(b1, a2), Ok(()));
+}
+
+/// The nodes of a new shard's copies, once a2 has a store too. The hubs' nodes are silent.
+fn hosts_of_a_new_shard(spare: &str, silent: &[&str], full: &[&str]) -> Result<String, String> {
+    let mut cluster = with_two_zones(["a2", spare]);
+    let known = cluster.clone();
+    let node = |name: &&str| known.node_named(name).unwrap();
+    let role = known.hosted_by(node(&"a1")).last().unwrap();
+    cluster.apply(&Change::Queue { role, to: node(&"a2"), is_repair: false }).unwrap();
+    cluster.apply(&Change::Advance(role)).unwrap();
+    let folders = known.peers().map(|role| (RoleName::from(role), 1)).collect();
+    let no_room = DiskUse { spare_bytes: 0, folders };
+    let (silent, full) = (silent.iter().map(node), full.iter().map(|it| (node(it), &no_room)));
+    let mut plan = Placement::new(&cluster, silent.chain(0..3), full);
+    plan.build(StoreKind::Kv, 1, Default::default()).map_err(|it| it.to_string())?;
+    let copies = plan.cluster.copies_in(plan.cluster.eventual_set(StoreKind::Kv));
+    Ok(copies.map(|it| known.nodes()[plan.cluster.host(it).unwrap()].name.as_str()).collect())
+}
+
+#[test]
+fn a_new_shard_is_in_as_many_zones_as_the_old_or_is_refused() {
+    let refusal = hosts_of_a_new_shard("a3", &["b1"], &[]).unwrap_err();
+    assert!(refusal.contains("in a zone apart") && refusal.contains("b1 does not"), "{refusal}");
+    let refusal = hosts_of_a_new_shard("a3", &[], &["b1"]).unwrap_err();
+    assert!(refusal.contains("b1 would need"), "{refusal}");
+    assert!(hosts_of_a_new_shard("b2", &["b1"], &[]).unwrap().contains("b2"));
+    assert!(hosts_of_a_new_shard("b2", &[], &[]).unwrap().contains("b1"));
 }
 
 /// The spare that a leaving node's gateway goes to. Each node's certificate has a name for each letter.
@@ -144,7 +176,7 @@ fn a_gateway_is_placed_by_the_names_that_gateways_share_and_not_by_their_count()
 }
 
 fn situation<'a>(now: Instant, cluster: &'a Cluster, census: &'a Census) -> Situation<'a> {
-    Situation { now, cluster, census, repair_after: REPAIR_AFTER, linger: crate::LINGER }
+    Situation { now, cluster, census, hub: None, repair_after: REPAIR_AFTER, linger: crate::LINGER }
 }
 
 /// Whether the steward removes an emptied, leaving node, whose last report had an old folder in it.
@@ -238,6 +270,7 @@ pub(crate) fn running(peer: Peer, is_refilled: bool) -> RoleReport {
         is_isolated,
         is_registered: false,
         logged: None,
+        history: None,
         groups,
         reached,
         kept,

@@ -48,7 +48,8 @@ pub use store::{
 pub use terms::Term;
 pub use time_index::TimeIndex;
 
-use meridian_model::StoreKind;
+use meridian_model::{Format, StoreKind, codec};
+use meridian_protocol::records::Watermark;
 use meridian_storage::engine::{DiskEngine, Engine, MemoryEngine};
 use meridian_storage::lock;
 use stream::EventStream;
@@ -78,6 +79,15 @@ pub fn open(spec: &StoreSpec, medium: Medium<'_>) -> Result<Arc<dyn Store>> {
         StoreKind::Archive => Ok(Arc::new(archive::Archive::open(spec, medium)?)),
         StoreKind::Stream => on_engine::<EventStream>(&EventStream::spec(spec), medium),
     }
+}
+
+/// How far the store in a folder has saved. It changes nothing, and needs no space.
+pub fn saved_in(kind: StoreKind, folder: &Path) -> Result<Watermark> {
+    if kind == StoreKind::Archive {
+        return archive::saved_in(folder);
+    }
+    let Some(sealed) = DiskEngine::saved_metadata(folder)? else { return Ok(Watermark::default()) };
+    Ok(codec::unseal::<StoreHeader>(Format::Store(kind), &sealed)?.mark())
 }
 
 /// Opens an archive on a blob store of the caller's choice.

@@ -139,9 +139,9 @@ async fn a_node_that_was_not_put_back_loses_its_configuration_and_does_not_sprea
     }
 }
 
-#[tokio::test]
-async fn a_store_that_has_what_its_log_lost_keeps_its_folder_after_its_role_has_moved() {
-    let mut site = Site::found(&[EVERYTHING, EVERYTHING, EVERYTHING, "kv/0", ""]).await;
+/// Only n3 has the last write, and it is stopped.
+async fn put_back_beside(stores: &str) -> Site {
+    let mut site = Site::found(&[EVERYTHING, EVERYTHING, EVERYTHING, stores, ""]).await;
     (0..3).for_each(|node| drop(site.running.remove(&node)));
     site.shell("mkdir copies && cp -a n0 n1 n2 copies");
     site.start(0..3);
@@ -153,23 +153,69 @@ async fn a_store_that_has_what_its_log_lost_keeps_its_folder_after_its_role_has_
     site.running.remove(&3).unwrap().stop(Signal::TERM);
     site.running.clear();
     site.shell("rm -r n0 n1 n2 && mv copies/* .");
-    site.start(0..5);
-    let marker = site.folder(3).join("kv-0.disputed");
-    eventually("the store learns that its log lacks it", async || fs::metadata(&marker).ok()).await;
+    site
+}
 
-    // A steward moves the role of a node that is down, whatever that last said.
-    site.running.remove(&3);
-    let role = site.cluster.hosted_by(3).next().unwrap();
+async fn queue_moves_from_n3(site: &Site) -> Cluster {
     let queue = |now: &Cluster| {
-        let is_due = now.eventual_host(role) == Some(3);
-        Ok(Vec::from_iter(is_due.then_some(Change::Queue { role, to: 4, is_repair: false })))
+        let due = now.hosted_by(3).filter(|role| now.eventual_host(*role) == Some(3));
+        Ok(Vec::from_iter(due.map(|role| Change::Queue { role, to: 4, is_repair: false })))
     };
-    let queued = meridian_admin::amend(&site.cluster, queue).await.unwrap();
+    meridian_admin::amend(&site.cluster, queue).await.unwrap()
+}
+
+/// A steward moves the roles of a node that is down, whatever that last said.
+async fn move_from_n3_while_it_is_down(site: &mut Site) {
+    site.running.remove(&3);
+    let queued = queue_moves_from_n3(site).await;
     wait_for(&queued.into(), TIMEOUT, |it| it.cluster.moves().is_empty()).await.unwrap();
     site.start([3]);
     site.until_ready([3]).await;
+}
+
+#[tokio::test]
+async fn a_store_that_has_what_its_log_lost_keeps_its_folder_after_its_role_has_moved() {
+    let mut site = put_back_beside("kv/0").await;
+    site.start(0..5);
+    let marker = site.folder(3).join("kv-0.disputed");
+    eventually("the store learns that its log lacks it", async || fs::metadata(&marker).ok()).await;
+    move_from_n3_while_it_is_down(&mut site).await;
     site.command("node remove n3").await;
     assert!(site.folder(3).join("kv-0").exists(), "the last copy of a write has been deleted");
+}
+
+#[tokio::test]
+async fn so_does_one_that_has_not_run_since_the_log_was_put_back() {
+    let mut site = put_back_beside("kv/0 archive/0").await;
+    site.start([0, 1, 2, 4]);
+    site.until_ready([0, 1, 2, 4]).await;
+    move_from_n3_while_it_is_down(&mut site).await;
+    let folders = ["kv-0", "archive-0"].map(|it| site.folder(3).join(it));
+    let are_kept = || folders.iter().all(|it| it.exists());
+    let is_decided = |it: &ClusterStatus| {
+        let is_named = |it: &&String| it.contains("n3's old folder of");
+        it.problems().iter().filter(is_named).count() == folders.len() || !are_kept()
+    };
+    wait_for(&site.cluster, TIMEOUT, is_decided).await.unwrap();
+    site.command("node remove n3").await;
+    assert!(are_kept(), "the last copy of a write has been deleted");
+}
+
+#[tokio::test]
+async fn the_folder_of_a_set_that_the_log_has_lost_stops_no_later_change() {
+    let log = "gateway hub stripe/0";
+    let mut site = Site::found(&[log, log, log, "kv/0 index/0 archive/0 stream/0"]).await;
+    site.running.clear();
+    site.shell("mkdir copies && cp -a n0 n1 n2 n3 copies");
+    site.start(0..4);
+    site.until_ready(0..4).await;
+    site.command("index add colour").await;
+    site.running.clear();
+    site.shell("mv n3/index-1 copies/n3 && rm -r n0 n1 n2 n3 && mv copies/* .");
+    site.start(0..4);
+    site.until_ready(0..4).await;
+    site.command("index add size").await;
+    assert!(site.folder(3).join("index-1.lost/manifest").exists());
 }
 
 #[tokio::test]
@@ -332,6 +378,21 @@ async fn a_folder_that_cannot_be_renamed_is_named_by_a_move_and_holds_up_no_remo
     wait_for(&site.cluster, TIMEOUT, is_named).await.unwrap();
     site.command("node remove n0").await;
     assert!(site.folder(0).join("stripe-0").exists());
+}
+
+#[tokio::test]
+async fn status_names_a_role_that_has_left_its_node_and_does_not_close() {
+    let mut site = Site::found(&[EVERYTHING, EVERYTHING, EVERYTHING, "kv/0", ""]).await;
+    site.running.remove(&3);
+    // Opening it never ends, as on a disk that hangs.
+    site.shell("rm n3/kv-0/manifest && mkfifo n3/kv-0/manifest");
+    site.start([3]);
+    site.configuration(3).await;
+    queue_moves_from_n3(&site).await;
+    let is_named = |it: &ClusterStatus| {
+        it.problems().iter().any(|it| it.contains("n3 starts no role until its old kv/0"))
+    };
+    wait_for(&site.cluster, TIMEOUT, is_named).await.unwrap();
 }
 
 #[tokio::test]

@@ -8,7 +8,8 @@ use std::{fs, io};
 use anyhow::Result;
 use bytes::Bytes;
 use meridian_model::cluster::{RoleName, Version};
-use meridian_model::{Cluster, Format, Peer, codec};
+use meridian_model::{Cluster, Format, LogPoint, Peer, codec};
+use meridian_storage::StoreError;
 use meridian_storage::space::{is_full, size_of_folder};
 
 use super::disputes::is_disputed;
@@ -20,6 +21,8 @@ use super::{NodeFolder, folder_name};
 const CONFIGURATION_FILE: &str = "configuration";
 /// What a node that was started with `--join` has in place of a cluster file.
 const JOINED_FILE: &str = "joined";
+
+pub(crate) type Leftovers = BTreeMap<RoleName, Option<LogPoint>>;
 
 /// `None` if it is damaged, too: the node then learns it again from the others.
 pub fn saved_configuration(dir: &Path) -> Result<Option<Cluster>> {
@@ -76,7 +79,7 @@ impl NodeFolder {
 
     /// The roles that have a folder here. An operator's own may be named like one, and must never be
     /// discarded, nor must a disputed store's. A replica's counts even without its stamp, so that no other lane takes its votes.
-    pub(crate) fn role_folders(&self, cluster: &Cluster, node: usize) -> BTreeSet<RoleName> {
+    pub(super) fn role_folders(&self, cluster: &Cluster, node: usize) -> BTreeSet<RoleName> {
         let owns_it = |holder: Peer| {
             let found = RoleOwner::of(cluster, holder).check(&self.of(holder));
             found.is_ok_and(|stamp| stamp != Stamp::Missing || holder.lane().is_some())
@@ -93,6 +96,29 @@ impl NodeFolder {
             _ => cluster.holders(region, *role).any(owns_it),
         });
         roles
+    }
+
+    /// The folders of roles that are not placed here, nor `closing`. A store's has how far it had saved,
+    /// unless that is past reading. One that may yet be read is left out, and so is kept.
+    pub(crate) fn leftovers(
+        &self,
+        cluster: &Cluster,
+        node: usize,
+        closing: &[RoleName],
+    ) -> Leftovers {
+        let mut roles = self.role_folders(cluster, node);
+        roles.retain(|it| !cluster.nodes()[node].roles.contains(it) && !closing.contains(it));
+        Leftovers::from_iter(roles.into_iter().filter_map(|role| {
+            let RoleName::Store(kind, _) = role else { return Some((role, None)) };
+            match meridian_stores::saved_in(kind, &self.path.join(folder_name(role))) {
+                Ok(mark) => Some((role, Some(mark.destination().unwrap_or(mark.point())))),
+                Err(StoreError::Damaged(_) | StoreError::Version(_)) => Some((role, None)),
+                Err(error) => {
+                    tracing::warn!("cannot read the old folder of {role}, so it is kept: {error}");
+                    None
+                }
+            }
+        }))
     }
 
     /// `ending` may follow the role's name any number of times.

@@ -48,6 +48,11 @@ fn parse<T: DeserializeOwned>(bytes: &[u8], dir: &dyn Display) -> Result<Stamp<T
     }
 }
 
+/// The folder has this shard's number, which a change that the log has lost gave to another set.
+#[derive(Debug, thiserror::Error)]
+#[error("{0} is of a set of shards that the log has lost")]
+pub(crate) struct LostSet(String);
+
 #[derive(Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) struct RoleOwner {
     cluster: ClusterId,
@@ -92,6 +97,9 @@ impl RoleOwner {
             (found.cluster, found.config_hash) == (self.cluster, self.config_hash),
             "{dir} belongs to another cluster; {advice}"
         );
+        if found != *self && self.later_shard().is_some_and(|it| Some(it) == found.later_shard()) {
+            return Err(LostSet(dir.to_string()).into());
+        }
         let [theirs, ours] = [&found, self].map(Self::name);
         ensure!(found == *self, "{dir} belongs to {theirs}, not to {ours}; {advice}");
         Ok(state)
@@ -99,6 +107,11 @@ impl RoleOwner {
 
     pub(crate) fn stamp(&self) -> Vec<u8> {
         codec::seal(Format::Folder, self)
+    }
+
+    /// `None` unless it is a shard of a set that a change has added.
+    fn later_shard(&self) -> Option<&str> {
+        Some(self.role.split_once(" of set ")?.0)
     }
 
     fn name(&self) -> String {

@@ -15,11 +15,13 @@ use meridian_protocol::status::LogCheck;
 use meridian_protocol::{BootId, Role};
 use meridian_storage::failure::RoleFailure;
 use meridian_storage::space::{DiskStatus, SpaceLevel};
+use meridian_storage::volume::FileSystem;
 use meridian_stores::JobClass::{
     Apply, Checkpoint, Compact, Costly, Digest, Disk, Query, Save, Spool, Urgent,
 };
 use meridian_stores::{JobClass, Medium, StoreError, StoreJob, StoreReplica, StoreSpec};
 use tokio::runtime::Handle;
+use tokio::sync::Mutex;
 
 use super::role::{HostedRole, RoleHost};
 use super::scrub::Scrubber;
@@ -36,6 +38,8 @@ const INLINE_BURST: Duration = Duration::from_millis(5);
 const KEPT_FREE: (u64, u64) = (256 << 20, 8 << 30);
 /// Giving it back takes a save, which would only fail and reopen the store with less than this free.
 const SAVE_ROOM: u64 = 1 << 20;
+/// How soon a dispute that could not be noted is tried again.
+const NOTE_PAUSE: Duration = Duration::from_millis(500);
 
 pub(super) struct HostedStore {
     role: StoreReplica,
@@ -44,8 +48,8 @@ pub(super) struct HostedStore {
     closed: mpsc::Receiver<()>,
     /// When the time spent on inline jobs will be back within [`INLINE_SHARE`].
     repaid_at: Instant,
-    /// What this boot has last noted beside the folder.
-    is_disputed: Option<bool>,
+    /// What this boot has last noted beside the folder. It is locked while another note is made.
+    is_disputed: Arc<Mutex<Option<bool>>>,
 }
 
 /// Shared by the running jobs.
@@ -91,7 +95,7 @@ impl HostedRole for HostedStore {
             context: Arc::new(JobContext { store, host: Arc::clone(host), _open }),
             closed,
             repaid_at: Instant::ZERO,
-            is_disputed: None,
+            is_disputed: Arc::default(),
         })
     }
 
@@ -134,10 +138,12 @@ impl HostedRole for HostedStore {
             self.role.retain_for_subscribers(host.clock.now(), &**store, has_room);
         }
         self.role.notice_staged(&**store);
-        if let Some(now) = self.role.is_disputed().filter(|it| self.is_disputed != Some(*it))
-            && note_dispute(&host.dir, now).is_ok()
+        if let Some(now) = self.role.is_disputed()
+            && let Ok(mut noted) = Arc::clone(&self.is_disputed).try_lock_owned()
+            && *noted != Some(now)
         {
-            self.is_disputed = Some(now);
+            let context = Arc::clone(&self.context);
+            Handle::current().spawn_blocking(move || *noted = context.note_dispute(now));
         }
         for job in self.role.jobs() {
             // Nobody waits for such a copy, so it takes only spare capacity.
@@ -194,6 +200,16 @@ fn open_spool(host: &RoleHost) -> Result<meridian_stores::Spool, StoreError> {
 }
 
 impl JobContext {
+    /// `None` if it must be tried again.
+    fn note_dispute(&self, is_disputed: bool) -> Option<bool> {
+        let RoleHost { me, dir, .. } = &*self.host;
+        let noted = note_dispute(&FileSystem, dir, is_disputed).inspect_err(|error| {
+            tracing::error!("{me}: cannot note whether its folder is disputed: {error}");
+            std::thread::sleep(NOTE_PAUSE);
+        });
+        noted.ok().map(|()| is_disputed)
+    }
+
     fn run_throttled(&self, job: StoreJob) {
         let throttle = Arc::clone(&self.host.digests);
         job.throttle(move || throttle.pause());

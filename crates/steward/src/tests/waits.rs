@@ -2,7 +2,9 @@
 
 use std::collections::BTreeSet;
 
-use meridian_model::{Edition, FoldNumber, Index, Lane, Stripe};
+use meridian_model::{
+    Edition, FoldNumber, Index, Lane, LogHistory, LogPoint, Position, Stripe, Timeline,
+};
 
 use super::*;
 use crate::report::GroupReport;
@@ -17,6 +19,7 @@ const MOVING: Peer = Peer::Stripe { region: EAST, stripe: Stripe(0), lane: Lane(
 struct Stewarded {
     cluster: Cluster,
     census: Census,
+    hub: Option<RoleReport>,
     steward: Steward,
     seconds: u64,
     discarded: BTreeSet<RoleName>,
@@ -25,8 +28,8 @@ struct Stewarded {
 
 impl Stewarded {
     fn new(cluster: Cluster) -> Self {
-        let (census, steward, seconds, discarded) = Default::default();
-        Self { cluster, census, steward, seconds, discarded, repair_after: REPAIR_AFTER }
+        let (census, hub, steward, seconds, discarded) = Default::default();
+        Self { cluster, census, hub, steward, seconds, discarded, repair_after: REPAIR_AFTER }
     }
 
     /// Also gives the first of the new shards.
@@ -50,8 +53,10 @@ impl Stewarded {
                 self.census.hear(node, now, report);
             }
             let at = situation(now, &self.cluster, &self.census);
-            let (at, mut orders) =
-                (Situation { repair_after: self.repair_after, ..at }, Vec::new());
+            let (at, mut orders) = (
+                Situation { repair_after: self.repair_after, hub: self.hub.as_ref(), ..at },
+                Vec::new(),
+            );
             for change in self.steward.next(at, EAST, &mut orders) {
                 self.cluster.apply(&change).unwrap();
             }
@@ -385,4 +390,82 @@ fn a_copy_that_has_diverged_is_neither_retired_nor_moved_until_it_is_emptied() {
             assert_eq!(east.cluster.has(old), is_diverged, "resharded: {is_resharded}");
         }
     }
+}
+
+/// Also gives the copy that is to move to the spare.
+fn moving_a_store() -> (Stewarded, Peer) {
+    let mut cluster = with_spares(2);
+    let is_kv = |it: &Peer| matches!(it, Peer::Store { kind: StoreKind::Kv, .. });
+    let role = cluster.peers().find(is_kv).unwrap();
+    cluster.apply(&Change::Queue { role, to: SPARE, is_repair: false }).unwrap();
+    (Stewarded::new(cluster), role)
+}
+
+/// The spare answers for a moment, and is then silent for less long than a dead node.
+fn flap_while_filling(east: &mut Stewarded) {
+    let cluster = east.cluster.clone();
+    let is_old = |it: Peer| cluster.host(it).is_some_and(|host| host != SPARE);
+    let fill =
+        |it: &mut NodeReport| it.roles.iter_mut().for_each(|it| it.is_refilled = is_old(it.peer));
+    east.pass(Duration::from_secs(3), &[], fill);
+    east.pass(REPAIR_AFTER / 2, &[SPARE], fill);
+}
+
+#[test]
+fn a_new_copy_keeps_its_number_however_often_its_node_falls_silent() {
+    let (mut east, role) = moving_a_store();
+    (0..300).for_each(|_| flap_while_filling(&mut east));
+    east.pass(REPAIR_AFTER, &[], |_| ());
+    assert_eq!(east.host(role.into(), 0), SPARE);
+    assert_eq!(east.cluster.moves(), []);
+}
+
+#[test]
+fn but_it_is_given_up_if_its_node_is_being_removed() {
+    let (mut east, _) = moving_a_store();
+    flap_while_filling(&mut east);
+    east.cluster.apply(&Change::Dismiss(SPARE)).unwrap();
+    east.pass(Duration::from_secs(5), &[SPARE], |_| ());
+    assert_eq!(east.cluster.moves(), []);
+}
+
+#[test]
+fn a_shard_that_has_used_up_its_numbers_is_refused_a_move_and_says_why() {
+    let (mut east, role) = moving_a_store();
+    let queue = Change::Queue { role, to: SPARE, is_repair: false };
+    let retry = [Change::Advance(role), Change::Abandon(role), queue];
+    let refusal = retry.iter().cycle().find_map(|it| east.cluster.apply(it).err()).unwrap();
+    assert!(refusal.to_string().contains("256 holders"), "{refusal}");
+    east.cluster.apply(&Change::Dismiss(east.cluster.host(role).unwrap())).unwrap();
+    east.pass(Duration::from_secs(5), &[], |_| ());
+    let said = Vec::from_iter(east.steward.impasses.iter().map(ToString::to_string));
+    assert!(said.iter().any(|it| it.contains("256 holders")), "it waits in silence: {said:?}");
+}
+
+#[test]
+fn an_old_folder_goes_only_once_the_log_is_known_to_have_what_it_holds() {
+    let point = |position, nth: u64| LogPoint {
+        position: Position(position),
+        timeline: Timeline(nth << 32),
+    };
+    let fate_of = |saved: LogPoint| {
+        let mut east = Stewarded::new(with_spares(1));
+        let mut history = LogHistory::default();
+        [point(10, 1), point(20, 3)].into_iter().for_each(|end| history.push(end));
+        let hub = running(Peer::Hub { region: EAST, lane: Lane(0) }, true);
+        east.hub = Some(RoleReport { history: Some(history.into()), ..hub });
+        let role = east.first_serving(StoreKind::Kv);
+        east.pass(Duration::from_secs(5), &[], |it| {
+            if it.roles.is_empty() {
+                (it.leftovers, it.leftover_points) = ([role].into(), [(role, saved)].into());
+            }
+        });
+        let is_named =
+            |it: &crate::Impasse| it.to_string().contains("spare-0's old folder of kv/0");
+        (east.discarded.contains(&role), east.steward.impasses.iter().any(is_named))
+    };
+    let (deleted, kept, undecided) = ((true, false), (false, true), (false, false));
+    assert_eq!([point(0, 0), point(10, 1), point(20, 3)].map(fate_of), [deleted; 3]);
+    assert_eq!([point(11, 1), point(15, 2), point(30, 2)].map(fate_of), [kept; 3]);
+    assert_eq!([point(21, 3), point(21, 4)].map(fate_of), [undecided; 2]);
 }

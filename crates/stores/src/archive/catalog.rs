@@ -5,11 +5,13 @@
 //! Iceberg's manifest list, so that a save does not rewrite the whole list.
 
 use std::collections::BTreeMap;
+use std::path::Path;
 use std::sync::Arc;
 
 use meridian_model::codec::Trailing;
 use meridian_model::{LogTime, codec};
 use meridian_protocol::records::Watermark;
+use meridian_storage::volume::{FileSystem, Volume};
 use serde::{Deserialize, Serialize};
 
 use super::FORMAT;
@@ -134,6 +136,11 @@ impl ArchiveManifest {
         }
         Ok(manifest)
     }
+}
+
+/// See [`crate::saved_in`].
+pub(crate) fn saved_in(folder: &Path) -> Result<Watermark> {
+    Ok(ArchiveManifest::parse(&FileSystem.read_whole(&folder.join(MANIFEST))?)?.saved)
 }
 
 #[derive(Serialize, Deserialize)]

@@ -52,6 +52,7 @@ use std::time::Duration;
 
 pub use blob_store::{BlobStore, Upload};
 pub use catalog::MANIFEST;
+pub(crate) use catalog::saved_in;
 use catalog::{ArchiveSizes, Catalog};
 use columns::Provenance;
 use compaction::Compaction;

@@ -300,9 +300,11 @@ impl StoreReplica {
         self.unrestored.take_if(|(_, history)| store.staged() == Some(*history));
     }
 
-    /// Whether it holds what its log does not. `None` while no replica has said either.
+    /// Whether it holds what its log does not. `None` while that is unknown: a replica that lacks its
+    /// mark may only be behind.
     pub fn is_disputed(&self) -> Option<bool> {
-        self.differs_from_sibling.then_some(true).or(self.confirmation.is_disputed(self.applied))
+        let check = self.log_check();
+        (check != LogCheck::Unconfirmed).then_some(check == LogCheck::Diverged)
     }
 
     /// Must be drained after each `Tick`.

@@ -31,6 +31,12 @@ pub(super) struct EngineManifest {
 pub(crate) type EncodedManifest = (Option<Vec<u8>>, Vec<(u64, Vec<(TableMeta, Vec<u8>)>)>);
 
 impl EngineManifest {
+    /// The metadata of the last save in a folder. It changes nothing, and needs no space.
+    pub(super) fn read_metadata(volume: &dyn Volume, folder: &Path) -> Result<Option<Vec<u8>>> {
+        let sealed = volume.read_whole(&folder.join(MANIFEST_FILE))?;
+        Ok(codec::unseal::<EncodedManifest>(Format::Tables, &sealed)?.0)
+    }
+
     /// Reads the manifest, or creates one in an empty folder.
     pub(super) fn open(folder: &Path, ssts: &Arc<TableFolder>) -> Result<Self> {
         let volume = &*ssts.volume;

@@ -171,6 +171,11 @@ impl DiskEngine {
         Self::on(Arc::new(FileSystem), folder, tuning)
     }
 
+    /// What [`Engine::recovered_metadata`] would give, without opening the engine.
+    pub fn saved_metadata(folder: &Path) -> Result<Option<Vec<u8>>> {
+        EngineManifest::read_metadata(&FileSystem, folder)
+    }
+
     fn on(volume: Arc<dyn Volume>, folder: &Path, tuning: &EngineTuning) -> Result<Self> {
         let ssts = Arc::new(TableFolder::new(volume, folder.join(TABLES_FOLDER), *tuning));
         let manifest = EngineManifest::open(folder, &ssts)?;
