@@ -128,3 +128,10 @@ Only those that could lose data or give a wrong answer. "By reading" means that 
 | `--if 'e. holder=null'` checks another attribute. | Reproduced, and fixed. | [space-after-a-dot-checks-nothing](bugs/space-after-a-dot-checks-nothing.md) |
 | `find_in_stream` is denied for a transaction with only `from` writes. | Reproduced, and fixed. | [from-writes-never-settle](bugs/from-writes-never-settle.md) |
 | A killed `init --found` stays at edition 1. | Reproduced, and fixed. | [killed-founding-stays-at-edition-1](bugs/killed-founding-stays-at-edition-1.md) |
+| A dispute's marker is not synced, a failure to write it is silent, and one lagging replica can cause it. | Fixed. | [change-deletes-a-diverged-store](bugs/change-deletes-a-diverged-store.md#the-marker) |
+| A store whose node is down until its role has moved is never compared with a log that was put back. | Reproduced, and fixed. | [put-back-deletes-a-moved-store](bugs/put-back-deletes-a-moved-store.md) |
+| `reshard` puts both copies of a new shard in one zone. | Reproduced, and fixed. | [reshard-gives-up-a-zone](bugs/reshard-gives-up-a-zone.md) |
+| With `replicas = 1`, a node that was put back believes a hub from a lost change at once. | Ruled out. | No change places a hub there, so none that is lost can have: `a_regions_only_hub_never_moves`, in [`tests.rs`](../crates/model/src/cluster/change/tests.rs). |
+| Each retry of a store's move takes one of 256 numbers, and the move then waits in silence. | Reproduced, and fixed. | [retries-use-up-a-shards-numbers](bugs/retries-use-up-a-shards-numbers.md) |
+| `status` does not name a node's wait for a retired role to close. | Reproduced, and fixed. | [closing-role-is-not-named](bugs/closing-role-is-not-named.md) |
+| An upgraded stream with no copy left is not rebuilt while the archives run 0.2.0. | Ruled out: that release's limit, which no later one can lift. | Its `replay_source` gives a founding stream no archive, so its archives ignore such a stream's requests. Upgrading them ends the wait, as `status` and the runbook now say. |

@@ -6,21 +6,13 @@ Independent tests of the fixes left these. Each comes from reading the code, unl
 - An emptied hub goes by its file's edition for the one tick in which it first applies the merger's checkpoint, since `announce_configuration` ends a tick. Progress or a checkpoint of that tick may lack the doubtful times. So may the progress of a certifier that has been copied ahead of its merger.
 - The log's points do not cover a backup's write that was saved only after a later election, so `backup` may miss a join there.
 - A gateway that restarts in a restored cluster, and hears only a hub that has yet to reach the restore, takes the log for empty once that hub has stood still for a second or is cut off. It may then run a `regional` resend with no stamp.
-- A store whose node is down from before its log is put back, until after its role has moved, is never compared with the log. Its folder goes, though it may have the only copy of acked writes.
-- `reshard` puts both copies of a new shard in one zone if the other zones' nodes are silent, lack room or have no store.
-- The marker of a disputed store's folder is not synced, and a failure to write it is silent. After a power cut and a repair, the folder can go.
-- With `replicas = 1`, a node that was put back believes a hub from a lost change at once.
 - Seen: two sound backups of a trimmed archive of two shards restored other histories than their cluster had. They may only begin at other positions.
 
 ## These could stop progress
-- One lagging replica can have a sound store marked as disputed. If its role leaves just then, the folder stays, even on a full disk.
-- A node whose retired role never closes starts no other, and `status` does not name that wait.
 - A copy in PostgreSQL that is seeded under more load than it can apply never leaves its spool, and SQL stays closed.
 - One passing error in reading a backup may drop its `is_verified` for good.
 - Seen once: `restore` succeeded, with no warning, while two of three copies of the archive were down.
 - On starved cores, one region's stripes reached terms 42 and 50 with no node killed.
-- Seen once: an upgraded stream with no copy left is not rebuilt while the archives run 0.2.0, and `status` says to bring a node back.
 
 ## From the first reports on 0.2.0
-- Each retry of a store's move takes one of its shard's 256 numbers in that region. Once they are used up, the move waits in silence.
 - An archive whose donor is lost before its first whole object is empty, but may not stop seeding. If every copy is such, `restore` may send the backup again and again, until one restarts.
