@@ -252,6 +252,29 @@ fn is_index(role: &RoleStatus) -> bool {
 }
 
 #[tokio::test]
+async fn a_new_shard_that_is_unconfirmed_is_a_problem_only_if_its_folder_is_of_a_lost_branch() {
+    let fake = FakeCluster::altered(&[], 1, |_| ()).await;
+    let mut found = ClusterStatus::take_settled(&fake.cluster).await;
+    let mut plan = meridian_steward::Placement::new(&fake.cluster, [], []);
+    plan.build(StoreKind::Kv, 1, Default::default()).unwrap();
+    let copy = plan.cluster.copies_in(plan.cluster.eventual_set(StoreKind::Kv)).next().unwrap();
+    let host = plan.cluster.host(copy).unwrap();
+    let mut new = status(&fake.cluster, host, 1 << 40).roles.remove(0);
+    let Some(Status::Store(store)) = &mut new.status else { panic!("it has no store") };
+    (new.peer, store.log_check) = (copy, LogCheck::Unconfirmed);
+    found.nodes[host].as_mut().unwrap().roles.push(new);
+    found.cluster = Arc::new(plan.cluster);
+    assert_eq!(found.problems(), [""; 0]);
+    for role in found.nodes.iter_mut().flatten().flat_map(|it| &mut it.roles) {
+        if let Some(Status::Hub(hub)) = &mut role.status {
+            hub.certified.hash.timeline = meridian_model::Timeline(1 << 32);
+        }
+    }
+    let problems = found.problems().join("\n");
+    assert!(problems.contains("kv/1") && problems.contains("ahead of its log"), "{problems}");
+}
+
+#[tokio::test]
 async fn a_role_that_its_node_does_not_run_is_a_problem() {
     let found = problems(|node| node.roles.retain(|role| !is_index(role))).await;
     assert!(found.contains("does not run index/0"), "{found}");
