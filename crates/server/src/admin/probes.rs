@@ -15,7 +15,7 @@ use crate::status::RoleStatus;
 
 pub(super) type ProbeAnswer = (StatusCode, String);
 
-/// Hubs send at every heartbeat, so a node that hears none of its region for this long is cut off.
+/// Hubs send at every heartbeat, so a node that is silent for this long is out of reach.
 const ISOLATED_AFTER: Duration = Duration::from_secs(3);
 
 /// Passes once the node knows its roles and every one is refilled, so that another machine may be
@@ -41,16 +41,24 @@ pub(super) async fn serving(admin: &Admin) -> ProbeAnswer {
     if !admin.layout().inboxes.keys().any(is_gateway) {
         return (StatusCode::SERVICE_UNAVAILABLE, "this node has no gateway\n".into());
     }
-    let wait = is_isolated(admin).then(|| "this node hears no other of its region\n".into());
-    probe(admin, wait, is_gateway).await
+    probe(admin, isolation(admin).map(Into::into), is_gateway).await
 }
 
-/// Its own hub would keep its gateway in touch, though that can take no write.
-fn is_isolated(admin: &Admin) -> bool {
-    let cluster = admin.cluster();
-    let hubs = cluster.hosted_by(admin.index).filter(|it| matches!(it, Peer::Hub { .. }));
-    2 * hubs.count() <= cluster.lanes().len()
-        && admin.transport.local.region_silence() >= ISOLATED_AFTER
+/// One hub would keep its gateway in touch, though it takes most of them to write. Without those, a node
+/// that is not alone goes on serving if it has stores to read from.
+fn isolation(admin: &Admin) -> Option<&'static str> {
+    let (cluster, me) = (admin.cluster(), admin.index);
+    let is_heard = |it: &usize| *it == me || admin.transport.local.silence_of(*it) < ISOLATED_AFTER;
+    let heard = Vec::from_iter(cluster.nodes_in(cluster.region_of(me)).filter(is_heard));
+    let mut roles = heard.iter().flat_map(|node| &cluster.nodes()[*node].roles);
+    if 2 * roles.clone().filter(|it| **it == RoleName::Hub).count() > cluster.lanes().len() {
+        None
+    } else if heard == [me] {
+        Some("this node hears no other of its region\n")
+    } else {
+        let has_stores = roles.any(|it| matches!(it, RoleName::Store(..)));
+        (!has_stores).then_some("this node hears no store of its region, and too few of its hubs\n")
+    }
 }
 
 /// It fails if the node itself has something to `wait` for.

@@ -1,6 +1,7 @@
 //! This node's end of every connection: who it is, and where it delivers what it receives.
 
-use std::sync::Arc;
+use std::collections::BTreeMap;
+use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
 use arc_swap::ArcSwap;
@@ -9,6 +10,7 @@ use meridian_model::Cluster;
 use meridian_model::cluster::Membership;
 use meridian_protocol::{AdminCommand, Input};
 use meridian_steward::NodeMessage;
+use tokio::time::Instant;
 
 use super::NodeLayout;
 use super::hello::{Channel, Hello};
@@ -16,6 +18,7 @@ use super::processes::{Contact, RemoteProcesses};
 use super::read_buffer::BufferPool;
 use crate::executors::Executors;
 use crate::inbox::{Inbox, InboxItem};
+use crate::lock;
 use crate::metrics::TransportMetrics;
 
 pub(crate) struct LocalNode {
@@ -26,8 +29,9 @@ pub(crate) struct LocalNode {
     /// See [`Hello::process`].
     pub(super) process: u64,
     pub(super) processes: RemoteProcesses,
-    /// Shared by the connections within its region.
-    pub(super) neighbours: Arc<Contact>,
+    /// One for each node of its region that it has met.
+    pub(super) neighbours: Mutex<BTreeMap<usize, Arc<Contact>>>,
+    pub(super) started: Instant,
     pub(crate) keyring: Option<Arc<Keyring>>,
     pub(crate) agent: Inbox,
     pub(crate) threads: Executors,
@@ -79,13 +83,13 @@ impl LocalNode {
     pub(super) fn meet(&self, host: usize, process: u64) -> Arc<Contact> {
         match self.is_member_abroad(host) {
             true => self.processes.meet(&self.cluster(), host, process),
-            false => Arc::clone(&self.neighbours),
+            false => Arc::clone(lock(&self.neighbours).entry(host).or_default()),
         }
     }
 
-    /// For how long nothing has come from any other node of its region.
-    pub(crate) fn region_silence(&self) -> Duration {
-        self.neighbours.silence()
+    /// For how long nothing has come from another node of its region.
+    pub(crate) fn silence_of(&self, host: usize) -> Duration {
+        lock(&self.neighbours).get(&host).map_or(self.started.elapsed(), |it| it.silence())
     }
 
     pub(super) fn name(&self, host: usize) -> String {

@@ -1,0 +1,17 @@
+# The gateways of a cut-off zone passed `/servingz`, and served nothing
+
+## How it showed
+An independent test of the operator's tools cut off a zone with one hub, two gateways and no store. A balancer kept a third of the clients there.
+
+## Cause
+[The earlier fix](balanced-client-stays-on-bad-gateway.md) failed only a node that heard no other at all.
+
+## Fix
+A node notes when it last heard each other of its region. It also fails the probe if those that it hears, itself included, have no store and too few hubs for a quorum.
+Going by the hubs alone would take every gateway from the balancer in a region that has lost two, though it still serves its last snapshot.
+
+## Test
+`a_zone_that_is_cut_off_with_one_hub_and_no_store_is_taken_from_the_balancer`, in `crates/cli/tests/processes/configuration.rs`.
+
+## Cost
+None. A cut-off zone that has stores still passes, since it can serve reads.
