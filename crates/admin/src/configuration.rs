@@ -47,8 +47,23 @@ pub async fn follow(known: &Cluster) -> Cluster {
     follow_to(known, |_| true).await
 }
 
-/// The same, but distant nodes are waited for while no answer `is_awaited`.
+/// The same, but if no node answers, those that only its `first` configuration has are asked. A cluster
+/// that is lost is founded again, or put back, on those.
+pub async fn follow_or_find_again(known: &Cluster, first: &Cluster) -> Cluster {
+    let is_asked = |api: &String| known.present_nodes().any(|it| known.nodes()[it].api == *api);
+    let mut found = latest_answer(known, |_| true).await;
+    if found.is_none() && !first.nodes().iter().all(|it| is_asked(&it.api)) {
+        found = latest_answer(first, |_| true).await;
+    }
+    found.unwrap_or_else(|| known.clone())
+}
+
+/// As [`follow`], but distant nodes are waited for while no answer `is_awaited`.
 pub async fn follow_to(known: &Cluster, is_awaited: impl Fn(&Cluster) -> bool) -> Cluster {
+    latest_answer(known, is_awaited).await.unwrap_or_else(|| known.clone())
+}
+
+async fn latest_answer(known: &Cluster, is_awaited: impl Fn(&Cluster) -> bool) -> Option<Cluster> {
     let ask = async |node: usize| {
         let node = &known.nodes()[node];
         if !node.roles.contains(&RoleName::Hub) {
@@ -65,7 +80,7 @@ pub async fn follow_to(known: &Cluster, is_awaited: impl Fn(&Cluster) -> bool) -
         }
         found.extend(answer);
     }
-    found.into_iter().max_by_key(Cluster::version).unwrap_or_else(|| known.clone())
+    found.into_iter().max_by_key(Cluster::version)
 }
 
 /// Commits the changes that `draft` gives, until it gives none for a [confirmed](crate::confirm)

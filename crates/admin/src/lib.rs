@@ -26,7 +26,9 @@ mod zones;
 
 pub use backup::{CLOCK_SKEW, back_up};
 pub use bootstrap::{bootstrap, found, until_ready};
-pub use configuration::{amend, fetch_configuration, follow, follow_to, recall_stranded_replica};
+pub use configuration::{
+    amend, fetch_configuration, follow, follow_or_find_again, follow_to, recall_stranded_replica,
+};
 pub use diagnosis::{Finding, Symptom, diagnose};
 use meridian_model::ClusterId;
 pub use moves::MoveSummary;

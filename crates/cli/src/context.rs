@@ -61,7 +61,10 @@ impl GlobalArgs {
     /// The cluster as its nodes now have it, with the credentials to call it if it is secured.
     pub(crate) fn load_cluster(&self) -> Result<Cluster> {
         let known = self.known_with_credentials()?;
-        let follow = || block_on(async { Ok(meridian_admin::follow(&known).await) });
+        let first = read_cluster(&self.cluster_path()?)?;
+        let first = known.credentials().cloned().into_iter().fold(first, Cluster::with_credentials);
+        let follow =
+            || block_on(async { Ok(meridian_admin::follow_or_find_again(&known, &first).await) });
         // The caller may be inside a runtime already.
         std::thread::scope(|scope| scope.spawn(follow).join().expect("it does not panic"))
     }

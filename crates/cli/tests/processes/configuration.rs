@@ -219,6 +219,28 @@ async fn the_folder_of_a_set_that_the_log_has_lost_stops_no_later_change() {
 }
 
 #[tokio::test]
+async fn commands_find_a_cluster_on_its_files_nodes_though_they_remember_only_others() {
+    let site = Site::found(&[EVERYTHING]).await;
+    let ports = [(); 2].map(|()| Port::reserve("").unwrap());
+    let mut lost = site.cluster.file().clone();
+    let mut heir = lost.nodes[0].clone();
+    [heir.api, heir.peer] = ports.each_ref().map(|it| it.address.to_string());
+    heir.name = "heir".into();
+    lost.nodes.insert(0, heir);
+    lost.nodes[1].roles.clear();
+    let mut lost = Cluster::new(lost).unwrap();
+    let retire = [Change::Dismiss(1), Change::Remove(1)];
+    retire.iter().for_each(|change| lost.apply(change).unwrap());
+    let spare = Port::reserve("").unwrap();
+    let (name, region, api) = ("spare".into(), "east".into(), spare.address.to_string());
+    let spare = NodeConfig { name, region, peer: api.clone(), api, ..NodeConfig::default() };
+    lost.apply(&Change::Admit(spare.into())).unwrap();
+    fs::write(site.root.path().join("cluster.latest.json"), lost.encode()).unwrap();
+    let finds_it = async || (run(site.root.path(), "retention show").0 == 0).then_some(());
+    eventually("the command finds it", finds_it).await;
+}
+
+#[tokio::test]
 async fn commands_do_not_take_the_word_of_a_cut_off_region() {
     let demo = DemoProcess::with("--idle");
     demo.fault("cut west");
@@ -265,6 +287,29 @@ async fn linked(roles: &[&str]) -> (LocalCluster, TempDir) {
 
 fn fault(kind: FaultKind, target: &str) -> FaultSpec {
     FaultSpec { kind, target: target.into(), ms: None }
+}
+
+#[tokio::test]
+async fn a_zone_that_is_cut_off_with_one_hub_and_no_store_is_taken_from_the_balancer() {
+    let (local, _dir) = linked(&[EVERYTHING, EVERYTHING, "gateway hub stripe/0", "gateway"]).await;
+    let until_probe_is = async |code: u16, node: usize| {
+        let api = &local.cluster().nodes()[node].api.clone();
+        let probe = async || http::request(api, "/servingz", None, TIMEOUT).await.ok();
+        let what = format!("n{node} answers the probe with {code}");
+        eventually(&what, async || probe().await.filter(|it| it.0 == code)).await;
+    };
+    let mut cuts = Vec::new();
+    until_probe_is(200, 3).await;
+    for link in ["n0:n2", "n0:n3", "n1:n2", "n1:n3"] {
+        cuts.push(local.inject(&fault(FaultKind::CutLink, link)).await.unwrap());
+    }
+    for (code, node) in [(503, 2), (503, 3), (200, 0)] {
+        until_probe_is(code, node).await;
+    }
+    for cut in &cuts {
+        local.undo(cut).await.unwrap();
+    }
+    until_probe_is(200, 3).await;
 }
 
 #[tokio::test]
