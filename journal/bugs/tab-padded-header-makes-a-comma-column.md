@@ -7,10 +7,10 @@ An independent test of import and the command line imported `id<TAB>,<TAB>kg`. E
 Of two readings of a header, the one with more cells won.
 
 ## Fix
-Tabs do not divide a file in which they would set off a lone delimiter, both in the header and below it.
+Tabs do not divide a file in which each has the same other delimiter beside it, both in the header and below it. They then pad the cells, as spaces do. Before, text under `id,<TAB>name` kept its tab.
 
 ## Test
-`testing/interop/test_misread_files.py`, `test_tabs_on_both_sides_make_no_column_of_a_delimiter`.
+`testing/interop/test_misread_files.py`, `test_tabs_pad_cells_as_spaces_do`.
 
 ## Cost
-The tabs are then part of the cells, so each such key makes a bad row, which says to remove them.
+None.

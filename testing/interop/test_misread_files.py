@@ -203,9 +203,10 @@ def test_a_tab_beside_a_comma_is_padding(load: Importer, text: str) -> None:
 
 
 @pytest.mark.parametrize("delimiter", ",;|")
-def test_tabs_on_both_sides_make_no_column_of_a_delimiter(load: Importer, delimiter: str) -> None:
-    assert (load("id~kg\na~1\n".replace("~", f"\t{delimiter}\t")), load.status) == ({}, 1)
-    assert "the key has spaces around it" in load.said
+def test_tabs_pad_cells_as_spaces_do(load: Importer, delimiter: str) -> None:
+    for padded in [f"\t{delimiter}\t", f"{delimiter}\t", f"\t{delimiter}"]:
+        found = load('s~id\nx~a\n"\ty"~"b"\n'.replace("~", padded))
+        assert (found, load.status) == ({"a": {"s": "x"}, "b": {"s": "\ty"}}, 0)
 
 
 @pytest.mark.parametrize("rows", ["a;1\nb;1\nc;2,5", "c;2,5\na;1\nb;1", "a 1\nb 1\nc 2,5"])
@@ -463,6 +464,18 @@ def test_an_index_that_pandas_saves_as_a_range_is_a_column(load: Importer) -> No
     assert load(indexed("year").slice(1)) == {} and 'column "year" is left out' in load.said
 
 
+def test_the_row_numbers_of_a_filtered_frame_are_no_attribute(load: Importer) -> None:
+    name = "__index_level_0__"
+    pandas = {"pandas": json.dumps({"index_columns": [name]})}
+    table = pa.table({"id": ["a"], "kg": [1], name: [7]})
+    assert load(table) == {"a": {"kg": 1, name: 7}}
+    assert load(table := table.replace_schema_metadata(pandas)) == {"a": {"kg": 1}}
+    assert f'column "{name}" is left out' in load.said
+    assert load(table, f"--key={name}") == {"7": {"id": "a", "kg": 1}}
+    for labels in [pa.array(["Oslo"]), pa.array([0], pa.timestamp("ns"))]:
+        assert name in load(table.set_column(2, name, labels))["a"]
+
+
 def test_a_bad_parquet_cell_keeps_out_only_its_own_row(load: Importer) -> None:
     for cells in [
         pa.array([b"x", b"Malm\xf6", b"y"]).view(pa.string()),
@@ -517,6 +530,14 @@ def test_a_copy_of_a_column_that_is_gone_is_refused(load: Importer, columns: str
     duckdb.connect().execute(f"COPY (SELECT {columns} FROM '{mixed_export(load)}') TO 'b.parquet'")
     assert (load.again(Path("b.parquet")), load.status) == ({}, 1)
     assert set(load.again(Path("b.parquet"), "--ignore=kg")["a"]) - {"mass"} == {"s"}
+
+
+@pytest.mark.parametrize("file", ["b.csv", "b.json"])
+def test_so_is_a_copy_in_an_export_that_was_saved_as_text(load: Importer, file: str) -> None:
+    duckdb.connect().execute(f"COPY (FROM '{mixed_export(load)}') TO '{file}'")
+    assert load.again(Path(file)) == {} and 'column "kg:integer"' in load.said
+    found = load.again(Path(file), "--ignore=kg:integer", "--ignore=s:boolean")
+    assert found["b"] == {"kg": 1.5, "s": "x"}
 
 
 def test_a_copy_of_integers_may_have_become_floats(load: Importer) -> None:

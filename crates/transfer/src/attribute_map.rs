@@ -7,7 +7,7 @@
 use std::borrow::Cow;
 use std::collections::{BTreeMap, BTreeSet};
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, bail};
 use meridian_model::{Name, Value, ValueRef};
 use parquet::file::metadata::{FileMetaData, KeyValue};
 
@@ -81,6 +81,19 @@ impl AttributeMap {
     pub(crate) fn is_copy(&self, column: &str) -> bool {
         column.strip_prefix(self.of(column)).is_some_and(|rest| rest.starts_with(':'))
     }
+}
+
+/// Fails for an export that was saved as text, where a copy's values have lost their type.
+pub(crate) fn check_has_no_copies(columns: &[String], ignored: &[String]) -> Result<()> {
+    let copies = AttributeMap::from_names(columns.iter().map(String::as_str).collect()).renamed;
+    let mut used = copies.iter().filter(|(copy, _)| !ignored.contains(copy));
+    if let Some((copy, own)) = used.find(|(_, own)| columns.iter().any(|it| it == own.as_str())) {
+        bail!(
+            "column {copy:?} seems to be an export's copy of {own:?}, which only Parquet can merge \
+             back; save it as Parquet, or leave that column out with --ignore, or rename it"
+        );
+    }
+    Ok(())
 }
 
 /// Whether `export` wrote this very file. A tool that partitions one may keep its metadata.

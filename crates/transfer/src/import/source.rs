@@ -16,6 +16,7 @@ use super::text::check_encoding;
 use super::types::{ColumnType, Evidence};
 use super::{ImportOptions, folders, json_lines};
 use crate::Observer;
+use crate::attribute_map::check_has_no_copies;
 
 /// The most of a text file that one row may take.
 pub(super) const ROW_BYTES: usize = 32 << 20;
@@ -136,6 +137,9 @@ impl Survey<'_> {
                  save a spreadsheet as CSV"
             ),
         };
+        if !matches!(format, FileFormat::Parquet) {
+            check_has_no_copies(&own, &options.ignored)?;
+        }
         in_folders.retain(|(name, _)| !own.contains(name));
         columns.extend(own.into_iter().chain(in_folders.iter().map(|it| it.0.clone())));
         let mut shared = Vec::new();

@@ -55,7 +55,7 @@ impl Header {
         let samples: Vec<_> =
             DELIMITERS.iter().map(|it| Sample::new(&text, *it, options)).try_collect()?;
         let mut all = Vec::from_iter(samples.iter().flat_map(Sample::candidates));
-        all.retain(|it| !it.splits_a_file_of_tabs() && !it.has_column_of_delimiters());
+        all.retain(|it| !it.splits_a_file_of_tabs() && !it.splits_at_padding());
         if let Some(line) = options.header_line {
             all.retain(|it| it.record.line == line);
             ensure!(!all.is_empty(), "no row starts on line {line}, for --header-line");
@@ -318,11 +318,18 @@ impl Candidate<'_> {
     }
 
     /// Whether the tabs that divide it only pad another delimiter, in it and in the row below.
-    fn has_column_of_delimiters(&self) -> bool {
-        let mut pairs = labels(self.record).zip(self.below.iter().take(1).flat_map(labels));
-        self.dialect.delimiter == b'\t'
-            && pairs
-                .any(|(name, cell)| name == cell && matches!(name, [it] if DELIMITERS.contains(it)))
+    fn splits_at_padding(&self) -> bool {
+        let is_beside_every_tab = |delimiter: &u8, record: &Record| {
+            let mut sides = labels(record).tuple_windows();
+            record.width() > 1
+                && sides
+                    .all(|(left, right)| [left.last(), right.first()].contains(&Some(delimiter)))
+        };
+        let is_padding = |delimiter| {
+            is_beside_every_tab(delimiter, self.record)
+                && self.below.first().is_some_and(|row| is_beside_every_tab(delimiter, row))
+        };
+        self.dialect.delimiter == b'\t' && DELIMITERS.iter().any(is_padding)
     }
 
     /// Names often have commas in them, but a tab outside quotes is there to divide them, unless
@@ -348,16 +355,17 @@ fn may_stand_for_a_number(cell: &str) -> bool {
         || PLACEHOLDERS.split(' ').any(|it| it == letters)
 }
 
-/// Whether the header has a space beside each of its delimiters.
+/// Whether the header has a space or a tab beside each of its delimiters.
 fn is_padded(text: &[u8], header: &Candidate) -> Result<bool> {
     let mut records = Records::new(text, Dialect { is_padded: false, ..header.dialect });
     while let Some(record @ Record { cells, quoted, padding, .. }) = records.next()? {
         if record.line == header.record.line {
             let bare = |place| if quoted.contains(&place) { &[][..] } else { &cells[place] };
+            let pads = |byte: Option<&u8>| byte.is_some_and(|it| header.dialect.pads_with(*it));
             let has_space = |at| {
                 padding.contains_key(&(at - 1))
-                    || bare(at - 1).ends_with(b" ")
-                    || bare(at).starts_with(b" ")
+                    || pads(bare(at - 1).last())
+                    || pads(bare(at).first())
             };
             return Ok(record.width() > 1 && (1..record.width()).all(has_space));
         }

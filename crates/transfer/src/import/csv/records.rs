@@ -17,8 +17,14 @@ pub(super) struct Dialect {
     pub delimiter: u8,
     /// A quote at the start of a cell encloses it.
     pub has_quotes: bool,
-    /// The spaces around a delimiter are no part of any cell.
+    /// The spaces and tabs around a delimiter are no part of any cell.
     pub is_padded: bool,
+}
+
+impl Dialect {
+    pub(super) fn pads_with(self, byte: u8) -> bool {
+        b" \t".contains(&byte) && byte != self.delimiter
+    }
 }
 
 pub(super) struct Records<R> {
@@ -170,7 +176,7 @@ impl Quoting {
             (Self::Open, _) => self,
             (Self::CellStart | Self::Closed, b'"') if has_quotes => Self::Open,
             _ if byte == delimiter || byte == b'\r' || byte == b'\n' => Self::CellStart,
-            (Self::Closed | Self::Padded, b' ') => Self::Padded,
+            (Self::Closed | Self::Padded, b' ' | b'\t') => Self::Padded,
             (Self::Closed | Self::Padded | Self::Stray, _) => Self::Stray,
             (Self::CellStart | Self::Unquoted, _) => Self::Unquoted,
         }
@@ -222,7 +228,7 @@ impl<R: Read> Recorder<R> {
         loop {
             let (length, mut kept) = (self.text.read(buffer)?, 0);
             for at in 0..length {
-                if (self.quoting, buffer[at]) != (Quoting::CellStart, b' ') {
+                if self.quoting != Quoting::CellStart || !self.dialect.pads_with(buffer[at]) {
                     self.quoting = self.quoting.after(buffer[at], self.dialect);
                     buffer[kept] = buffer[at];
                     kept += 1;

@@ -18,7 +18,7 @@ use parquet::record::Row as Record;
 use parquet::record::reader::TreeBuilder;
 use parquet::schema::types::{SchemaDescPtr, SchemaDescriptor, Type, TypePtr};
 
-use self::range_index::RangeIndex;
+use self::range_index::{RangeIndex, numbers_rows};
 use self::raw::PlainRowGroup;
 use self::schema::Column;
 use super::ImportOptions;
@@ -35,6 +35,8 @@ pub(super) struct ParquetFile {
     /// Those that are not ignored.
     columns: Vec<UsedColumn>,
     index: Option<(RangeIndex, ColumnUse)>,
+    /// The name of a column that is left out, since it only numbers the rows.
+    row_numbers: Option<String>,
 }
 
 pub(super) struct Surveyed {
@@ -82,7 +84,7 @@ impl ParquetFile {
         let names = own.iter().map(Column::name).chain(index.iter().map(|it| &*it.name));
         let names = names.filter(|it| *it == options.key || attributes.of(it) == *it);
         options.uses_of(&names.collect_vec())?;
-        let mut columns = Vec::new();
+        let (mut columns, mut row_numbers) = (Vec::new(), None);
         for own in own {
             let (name, attribute) = (own.name(), attributes.of(own.name()));
             let copies = copies.extract_if(.., |it| {
@@ -93,6 +95,10 @@ impl ParquetFile {
             let usage = match options.use_of(name) {
                 ColumnUse::Key => ColumnUse::Key,
                 _ if is_ignored(name) || is_ignored(attribute) => continue,
+                _ if numbers_rows(metadata, &own) => {
+                    row_numbers = Some(name.into());
+                    continue;
+                }
                 _ => ColumnUse::Attribute(attribute.into()),
             };
             ensure!(!name.is_empty(), "a column has no name; leave it out with --ignore ''");
@@ -110,11 +116,17 @@ impl ParquetFile {
                 attributes.of(name)
             );
         }
-        Ok(Self { reader, attributes, columns, index: index.zip(usage) })
+        Ok(Self { reader, attributes, columns, index: index.zip(usage), row_numbers })
     }
 
     fn check(&self, survey: &mut Survey<'_>) -> Result<Surveyed> {
         self.attributes.doubts().for_each(|doubt| survey.note(doubt.clone()));
+        if let Some(name) = &self.row_numbers {
+            survey.note(format!(
+                "column {name:?} is left out, as pandas' numbers for the rows; to import it, give \
+                 the index a name"
+            ));
+        }
         for UsedColumn { own, .. } in &self.columns {
             if let Some(remark) = values::remark(own) {
                 survey.note(format!("column {:?} {remark}", own.name()));

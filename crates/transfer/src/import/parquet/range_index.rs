@@ -1,9 +1,12 @@
-//! A column that is only in a file's metadata. Pandas saves an index of evenly spaced integers so.
+//! The index of a frame of pandas. One of evenly spaced integers is only in the file's metadata.
 
+use parquet::basic::{LogicalType, Type as PhysicalType};
 use parquet::file::metadata::FileMetaData;
 use serde::Deserialize;
+use serde::de::DeserializeOwned;
 use serde_json::{Deserializer, Value};
 
+use super::schema::Column;
 use crate::attribute_map::metadata_value;
 
 #[derive(Deserialize)]
@@ -24,12 +27,31 @@ fn any_as_text<'de, D: serde::Deserializer<'de>>(name: D) -> Result<String, D::E
     })
 }
 
+fn index_columns<T: DeserializeOwned>(metadata: &FileMetaData) -> Option<T> {
+    // The rest may have NaN, which Python takes for JSON.
+    let (_, rest) = metadata_value(metadata, "pandas")?.split_once(r#""index_columns":"#)?;
+    T::deserialize(&mut Deserializer::from_str(rest)).ok()
+}
+
+/// Whether a column is an index with no name, of integers. A frame that has been filtered or sorted
+/// has its rows' former numbers there.
+pub(super) fn numbers_rows(metadata: &FileMetaData, column: &Column) -> bool {
+    let (name, parquet) = (column.name(), &column.parquet);
+    name.starts_with("__index_level_")
+        && index_columns(metadata).is_some_and(|[only]: [String; 1]| only == name)
+        && parquet.is_primitive()
+        && parquet.get_physical_type() == PhysicalType::INT64
+        && parquet
+            .get_basic_info()
+            .logical_type_ref()
+            .is_none_or(|it| matches!(it, LogicalType::Integer(_)))
+        && column.unit_nanos.is_none()
+}
+
 impl RangeIndex {
     /// `None` also if it has no name, and so only numbers the rows, or if a column has its name.
     pub(super) fn read(metadata: &FileMetaData) -> Option<Self> {
-        // The rest may have NaN, which Python takes for JSON.
-        let (_, rest) = metadata_value(metadata, "pandas")?.split_once(r#""index_columns":"#)?;
-        let [index] = <[Self; 1]>::deserialize(&mut Deserializer::from_str(rest)).ok()?;
+        let [index]: [Self; 1] = index_columns(metadata)?;
         let mut columns = metadata.schema().get_fields().iter();
         (!index.name.is_empty() && columns.all(|it| it.name() != index.name)).then_some(index)
     }
