@@ -85,11 +85,13 @@ fn unquoted(text: &str) -> Parsed<String> {
 /// A name where a list or a pattern may have been meant. As one name, that would check nothing.
 fn one_name(text: &str) -> Parsed<String> {
     if text.contains([',', '*']) && !text.contains('"') {
-        return Err(format!(
-            "{text} looks like several names; give each apart, or one as {text:?}"
-        ));
+        return Err(several_names(text));
     }
     unquoted(text)
+}
+
+fn several_names(text: &str) -> String {
+    format!("{text} looks like several names; give each apart, or one as {text:?}")
 }
 
 /// `ENTITY.ATTRIBUTE` as it was written. With a space beside the dot it would name another field,
@@ -103,6 +105,9 @@ fn unpadded(text: &str) -> Parsed<&str> {
             "the attribute follows the last dot of {text:?}, and a name there starts or ends with a \
              space; remove that, or put it all in double quotes"
         ));
+    }
+    if text.starts_with('!') {
+        return Err(format!("! negates nothing here; use != or =null, or give a key as {text:?}"));
     }
     in_brackets(entity).map(unpadded).transpose()?;
     Ok(text)
@@ -259,6 +264,10 @@ pub(super) fn idempotency_key(text: &str) -> Parsed<IdempotencyKey> {
 /// `ENTITY.ATTRIBUTE@POSITION`, or `ENTITY.*@POSITION`.
 pub(super) fn read(text: &str) -> Parsed<Read> {
     let (seen, position) = seen_at(text).ok_or("expected ENTITY.ATTRIBUTE@POSITION")?;
+    let after_dot = seen.trim().split_once('.').map_or("", |it| it.1);
+    if after_dot.contains(char::is_whitespace) && !seen.contains('"') {
+        return Err(several_names(seen.trim()));
+    }
     let seen = match lone_field(seen.trim())?.strip_suffix(".*") {
         Some(entity) if !entity.contains('"') => one_name(entity)? + ".*",
         _ => one_name(seen.trim())?,
@@ -336,6 +345,12 @@ pub(super) fn copy(text: &str) -> Parsed<WriteIntent> {
 pub(super) fn remove(text: &str) -> Parsed<WriteIntent> {
     let has_value = text.split_once('.').is_some_and(|it| it.1.contains(['=', '<', '>']));
     in_brackets(text).or(has_value.then_some(text)).map(lone_field).transpose()?;
+    // Keys often have dots, as addresses do.
+    if text.contains('.') && !text.contains('"') && in_brackets(text).is_none() {
+        crate::output::note(format_args!(
+            "note: {text} is taken as an entity's key; to remove an attribute, use --set {text}=null"
+        ));
+    }
     Ok(WriteIntent { target: target(&one_name(text)?)?, remove: true, edits: Vec::new() })
 }
 
@@ -439,6 +454,14 @@ mod tests {
             assert!(copy(&format!("a.n={name}")).is_err() && remove(name).is_err(), "{name}");
         }
         assert_eq!(read(r#""e.a,b"@7"#).map(|it| it.attributes), Ok(Selection::only(["a,b"])));
+    }
+
+    #[test]
+    fn nor_is_a_list_with_spaces_or_a_negation() {
+        assert!(read("e.a b@7").is_err() && read("e.a f.b@7").is_err());
+        assert!(read(r#""e.a b"@7"#).is_ok() && read("New York.n @7").is_ok());
+        assert!(condition("!e.a=null").is_err() && condition("! e.a=1").is_err());
+        assert_eq!(condition(r#""!e.a"=null"#), Ok(when("!e", "a").is_absent()));
     }
 
     #[test]
