@@ -380,6 +380,12 @@ def test_ignoring_a_column_that_no_file_has_is_an_error(load: Importer) -> None:
         assert load(file, "--ignore=IBAN") == {"a": {"kg": 1}}
 
 
+def test_a_name_that_comes_twice_makes_a_bad_row_even_if_it_is_null(load: Importer) -> None:
+    rows = '{"id": "a", "n": 1, "n": null}\n{"id": null, "id": "b", "n": 1}\n{"id": "c", "n": 1}'
+    Path("a.jsonl").write_text(rows)
+    assert (load(Path("a.jsonl")), load.status) == ({"c": {"n": 1}}, 1)
+
+
 def test_json_that_is_not_in_lines_is_refused(load: Importer) -> None:
     rows = '\n{"id": "a", "n": 1},\n{"id": "b", "n": 2}\n'
     for text in [f"[{rows}]", f'{{"rows": [{rows}]}}', '{"id": {"0": "a"}, "n": {"0": 1}}', ""]:

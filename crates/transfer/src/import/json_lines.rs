@@ -5,6 +5,7 @@ use std::io::{BufRead, BufReader, Read};
 use std::path::Path;
 
 use anyhow::{Result, bail};
+use itertools::Itertools;
 use meridian_model::api::excerpt;
 use meridian_model::{Name, Value};
 use serde::de::{Deserialize, Deserializer, IgnoredAny, MapAccess, Visitor};
@@ -102,10 +103,14 @@ fn for_each_line(
 
 fn row(line: &str, options: &ImportOptions) -> RowResult {
     let (mut key, mut values) = (None, Vec::new());
-    for (name, json) in members(line)? {
+    let members = members(line)?;
+    let used = members.iter().map(|it| &it.0).filter(|it| options.use_of(it) != ColumnUse::Ignored);
+    if let Some(name) = used.duplicates().next() {
+        return Err(in_column(name, "it comes twice"));
+    }
+    for (name, json) in members {
         let value = || value(json.get()).map_err(|why| in_column(&name, why));
         match options.use_of(&name) {
-            ColumnUse::Key if key.is_some() => return Err(in_column(&name, "it comes twice")),
             ColumnUse::Key if is_nested(json) => return Err(in_column(&name, NOT_A_KEY)),
             ColumnUse::Key => key = value()?,
             ColumnUse::Attribute(attribute) => values.extend(value()?.map(|it| (attribute, it))),
