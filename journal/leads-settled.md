@@ -135,3 +135,7 @@ Only those that could lose data or give a wrong answer. "By reading" means that 
 | Each retry of a store's move takes one of 256 numbers, and the move then waits in silence. | Reproduced, and fixed. | [retries-use-up-a-shards-numbers](bugs/retries-use-up-a-shards-numbers.md) |
 | `status` does not name a node's wait for a retired role to close. | Reproduced, and fixed. | [closing-role-is-not-named](bugs/closing-role-is-not-named.md) |
 | An upgraded stream with no copy left is not rebuilt while the archives run 0.2.0. | Ruled out: that release's limit, which no later one can lift. | Its `replay_source` gives a founding stream no archive, so its archives ignore such a stream's requests. Upgrading them ends the wait, as `status` and the runbook now say. |
+| `--read 'e.a b@P'`, `--if '!e.a=null'` and `--remove e.a` check or remove nothing. | Reproduced. Two are refused, and the third gets a note. | [space-or-negation-checks-nothing](bugs/space-or-negation-checks-nothing.md) |
+| `{"x":1,"x":null}` imports 1. | Reproduced, and fixed. | [repeated-null-member-is-ignored](bugs/repeated-null-member-is-ignored.md) |
+| `import` refuses a title or a comment that has a row's cells, above a table of text. | Ruled out, by reading. | Such a line has the form of a row, so the file has two readings, and the message names `--header-line`. See `row_above`, in `crates/transfer/src/import/csv/header.rs`. |
+| `import` refuses a table that is partitioned by its key, a cell of two lines among spare columns, and the names `cp932` and `latin-1`. | Left as they are. | Each is refused before anything is written. `--quotes enclose` settles the second, and the standard names are `shift_jis` and `latin1`. Keys from folders' names would be a new feature. |

@@ -285,6 +285,19 @@ def test_nor_beside_the_progress_of_an_earlier_release(tmp_path: Path) -> None:
         assert cluster.run(*words, "--restart")["rows"] == 1
 
 
+def test_nor_because_restart_was_left_in_its_command(demo: Cluster, own: str) -> None:
+    """It cannot print its result, so it keeps its progress."""
+    Path("a.csv").write_text("id,status\na,new\n")
+    words = "import", "a.csv", "--key=id", f"--prefix={own}"
+    with open("/dev/full", "w") as full:
+        command = [str(BINARY), *words, "--restart", "--cluster", str(demo.file)]
+        subprocess.run(command, stdout=full, timeout=PATIENCE)
+    demo.client().write(update(f"{own}a").set(status="delivered"))
+    assert "was begun with --restart" in failure(demo, *words, "--restart")
+    assert demo.run(*words)["rows"] == 1
+    assert values(demo, own) == {"a": {"status": "delivered"}}
+
+
 def forget_ids(cluster: Cluster, client: str, below: int, call: str, entity: str) -> None:
     """Settles them, in the table that has such calls to that entity."""
     stamp = httpx.post(f"{cluster.url()}/v1/stamp", json={}, timeout=PATIENCE).json()["stamp"]

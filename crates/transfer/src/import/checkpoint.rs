@@ -41,6 +41,9 @@ pub(super) struct Progress {
     release: String,
     /// Of the token that the attempts were sent with. To any other, their ids are new.
     holder: Option<String>,
+    /// It was begun with `--restart`.
+    #[serde(default)]
+    is_restarted: bool,
     /// The most writes in a call. A later run must cut the same batches.
     pub call_writes: usize,
     /// How many of each partition's writes are acked.
@@ -93,6 +96,7 @@ impl Checkpoint {
         let mut progress = Progress {
             release: RELEASE.into(),
             holder: resume.holder.clone(),
+            is_restarted: resume.restart,
             call_writes: call_writes(resume.ids_kib),
             acked: [0; PARTITIONS],
             bookmark: now.clone(),
@@ -105,6 +109,8 @@ impl Checkpoint {
             progress = Progress { holder: progress.holder, ..earlier };
         } else if !resume.restart {
             check_none_is_unfinished(&path, &stem)?;
+        } else {
+            check_restart_is_new(&path, resume, now)?;
         }
         Ok(Self {
             path,
@@ -186,6 +192,19 @@ fn state_of(progress: &Path) -> Option<String> {
     Some(format!("{:016x}", codec::fingerprint(&fs::read(progress).ok()?)))
 }
 
+/// A `--restart` that is given twice may only have been left in a command that is run again.
+fn check_restart_is_new(path: &Path, resume: &Resume, now: &Bookmark) -> Result<()> {
+    let earlier = fs::read(path).ok().and_then(|it| serde_json::from_slice::<Progress>(&it).ok());
+    let could_go_on = |it: &Progress| it.check_resumable_by(&resume.holder, now).is_ok();
+    ensure!(
+        !earlier.is_some_and(|it| it.is_restarted && it.has_begun() && could_go_on(&it)),
+        "this import was begun with --restart, and is unfinished. To go on with it, leave that \
+         out; to write every row once more, over any newer values, delete {}",
+        path.display()
+    );
+    Ok(())
+}
+
 /// A restore may give a cluster another id. Nothing then tells it from one that has none of the rows.
 fn check_none_is_unfinished(own: &Path, stem: &str) -> Result<()> {
     let overruled = fs::read_to_string(own.with_extension(OVERRULED)).unwrap_or_default();
@@ -219,6 +238,11 @@ fn check_none_is_unfinished(own: &Path, stem: &str) -> Result<()> {
 }
 
 impl Progress {
+    /// Whether any row may have been written.
+    pub(super) fn has_begun(&self) -> bool {
+        self.acked.iter().any(|writes| *writes > 0) || self.attempts.iter().any(Option::is_some)
+    }
+
     fn check_resumable_by(&self, holder: &Option<String>, now: &Bookmark) -> Result<()> {
         ensure!(
             !LogId::conflict(self.bookmark.log, now.log),

@@ -125,7 +125,7 @@ pub async fn import(
     let checkpoint = Arc::new(Checkpoint::open(&resume, &options, &versions, &bookmark)?);
     checkpoint.save().await?;
     let start = checkpoint.progress();
-    if start.acked.iter().any(|writes| *writes > 0) || start.attempts.iter().any(Option::is_some) {
+    if start.has_begun() {
         observer.note("going on from where this import stopped; --restart begins it again");
     }
     observer.begin("importing", Some(rows));
@@ -148,7 +148,8 @@ pub async fn import(
     let reader = spawn_blocking(move || read(&sources, &files, batcher, &*observer));
     // One that fails stops the reader. The others finish their calls, which leaves less in doubt.
     let sent: Result<()> = senders.join_all().await.into_iter().collect();
-    sent.context("the import stopped; the same command goes on from here")?;
+    let but = if resume.restart { ", without --restart," } else { "" };
+    sent.with_context(|| format!("the import stopped; the same command{but} goes on from here"))?;
     let counts = reader.await?.context("the import stopped, with only some rows written")?;
     bookmark.join(&checkpoint.progress().bookmark);
     if checkpoint::file_versions(&options)? != versions {
