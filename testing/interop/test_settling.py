@@ -36,6 +36,26 @@ def leave_in_doubt(client, prepared):
             client.with_timeout(1).settle(prepared)
 
 
+@pytest.mark.parametrize("is_async", [False, True])
+def test_a_resend_that_has_grown_too_large_stays_in_doubt(demo, own, monkeypatch, is_async):
+    """Its bookmark may have grown."""
+
+    def lose_batches(request, forward):
+        answer = forward()
+        return None if request.path == "/v1/writes" else answer
+
+    async def settle_async():
+        async with AsyncClient(proxy.address, timeout=PATIENCE) as other:
+            await other._run(prepared._deliver(PATIENCE))
+
+    with Proxy(demo.url("east-1"), lose_batches) as proxy, Client(proxy.address) as client:
+        prepared = client.prepare_write_many([update(own).set(n=1)])
+        leave_in_doubt(client, prepared)
+        monkeypatch.setattr("meridian._resend.BODY_BYTES", 0)
+        with pytest.raises(Unknown, match="larger than"):
+            asyncio.run(settle_async()) if is_async else client.settle(prepared)
+
+
 def test_a_batch_that_is_cancelled_before_it_has_a_stamp_can_be_settled(demo, own):
     async def cancel_and_settle():
         async with AsyncClient(demo.url("east-1"), timeout=30) as client:
