@@ -867,6 +867,9 @@ components:
             in_every_send:
               type: boolean
               description: With `invalid`. The request itself is at fault, so no send of it has taken effect, or will. With `forbidden`, no send with this token has.
+            as_a_whole:
+              type: boolean
+              description: With `invalid`, for a whole call of many writes. No call with all of them takes effect. One with only some of them may have.
             look_after:
               $ref: "#/components/schemas/Position"
               description: With `too_old` for an id that has a stamp. If its request ever took effect, the stream has the id after this position.

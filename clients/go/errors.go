@@ -60,6 +60,8 @@ type failure struct {
 	// InEverySend is the exception: the request itself is invalid, so no send of it has run. If it
 	// is forbidden, none with this token has.
 	InEverySend bool `json:"in_every_send"`
+	// AsAWhole says that of every call with all of these writes, as each earlier send of ours was.
+	AsAWhole bool `json:"as_a_whole"`
 }
 
 func (f *failure) isFinal() bool {

@@ -274,8 +274,9 @@ func (d *delivery) takeError(to target, status int, it *failure) {
 		}
 	}
 	// A proxy's repeats all had one token, but an earlier send of ours may have had another.
-	d.wasRelayed = d.wasRelayed && !it.InEverySend
-	if it.InEverySend && it.Code == ErrInvalid {
+	isInEverySend := it.InEverySend || it.AsAWhole
+	d.wasRelayed = d.wasRelayed && !isInEverySend
+	if isInEverySend && it.Code == ErrInvalid {
 		for _, part := range d.open() {
 			part.mayHaveRun = false
 		}

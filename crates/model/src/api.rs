@@ -524,6 +524,8 @@ pub struct Error {
     pub look_after: Option<Position>,
     /// With `Invalid`: the request itself is at fault, so no send of it has taken effect, or will.
     pub in_every_send: bool,
+    /// With `Invalid`: no call with all of these writes takes effect. One with only some may have.
+    pub as_a_whole: bool,
 }
 
 impl Error {
@@ -543,6 +545,7 @@ impl Error {
             kept: None,
             look_after: None,
             in_every_send: false,
+            as_a_whole: false,
         }
     }
 
@@ -553,6 +556,12 @@ impl Error {
     #[must_use]
     pub fn in_every_send(self) -> Self {
         Self { in_every_send: true, ..self }
+    }
+
+    /// For the error of a whole call of many writes. Each is a request, which may have run in another.
+    #[must_use]
+    pub fn of_many_writes(self) -> Self {
+        Self { as_a_whole: self.in_every_send, in_every_send: false, ..self }
     }
 
     #[must_use]

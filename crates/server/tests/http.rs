@@ -403,8 +403,11 @@ async fn many_writes_succeed_or_fail_one_by_one_and_are_resent_safely() {
         json!({"writes": vec![large; 3]}),
         json!({"writes": [write(5, "n")], "id": {"client": "depot", "sequence": 5}}),
     ];
-    for body in whole {
-        assert_eq!(post(&cluster, "writes", body).await.0, 400);
+    for (body, is_marked) in whole.into_iter().zip([true, true, true, false]) {
+        let (status, found) = post(&cluster, "writes", body).await;
+        assert_eq!(status, 400);
+        assert_eq!(found["error"].get("in_every_send"), None, "other calls may have run them");
+        assert_eq!(found["error"]["as_a_whole"] == true, is_marked);
     }
     assert_eq!(cluster.state().calls.len(), calls);
     cluster.set([0], GatewayBehaviour::Refusing(Error::new(Code::Overloaded, "no")));

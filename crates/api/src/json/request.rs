@@ -59,7 +59,7 @@ impl Endpoint {
         let or_empty = or_empty(body);
         match self {
             Self::Write => write(parse(body)?),
-            Self::Writes => writes(parse(body)?),
+            Self::Writes => writes(parse(body).map_err(Error::of_many_writes)?),
             Self::Transact => transact(parse(body)?),
             Self::Read => read(parse(body)?),
             Self::Search => search(parse(body)?),

@@ -45,6 +45,9 @@ pub fn error(error: &Error) -> Json {
     if error.in_every_send {
         json["in_every_send"] = true.into();
     }
+    if error.as_a_whole {
+        json["as_a_whole"] = true.into();
+    }
     json!({"error": json})
 }
 
