@@ -139,3 +139,4 @@ Only those that could lose data or give a wrong answer. "By reading" means that 
 | `{"x":1,"x":null}` imports 1. | Reproduced, and fixed. | [repeated-null-member-is-ignored](bugs/repeated-null-member-is-ignored.md) |
 | `import` refuses a title or a comment that has a row's cells, above a table of text. | Ruled out, by reading. | Such a line has the form of a row, so the file has two readings, and the message names `--header-line`. See `row_above`, in `crates/transfer/src/import/csv/header.rs`. |
 | `import` refuses a table that is partitioned by its key, a cell of two lines among spare columns, and the names `cp932` and `latin-1`. | Left as they are. | Each is refused before anything is written. `--quotes enclose` settles the second, and the standard names are `shift_jis` and `latin1`. Keys from folders' names would be a new feature. |
+| A copy in PostgreSQL that is seeded under too much load never leaves its spool. | Reproduced on the replica alone, and open. | [overloaded-seeding-keeps-sql-closed](bugs/overloaded-seeding-keeps-sql-closed.md) |

@@ -9,7 +9,6 @@ Independent tests of the fixes left these. Each comes from reading the code, unl
 - Seen: two sound backups of a trimmed archive of two shards restored other histories than their cluster had. They may only begin at other positions.
 
 ## These could stop progress
-- A copy in PostgreSQL that is seeded under more load than it can apply never leaves its spool, and SQL stays closed.
 - One passing error in reading a backup may drop its `is_verified` for good.
 - Seen once: `restore` succeeded, with no warning, while two of three copies of the archive were down.
 - On starved cores, one region's stripes reached terms 42 and 50 with no node killed.

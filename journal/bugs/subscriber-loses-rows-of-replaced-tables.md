@@ -15,4 +15,8 @@ A claim takes both tables out of the publications that name them, if it finds on
 
 ## Cost
 After a restore, subscribers must be set up anew, and a node whose role does not own such a publication does not open its copy until the tables are out of it.
+
+## What is left
 A restore is not noticed if the dump has no such comment, as one from 0.2.0 has not, or if the node's role does not own the tables. Nor is one that publishes them only after the node has opened them.
+Tables with no comment are also what an upgrade finds, and cutting off every subscriber then would be worse. The test's case `restore with no comments` is expected to fail.
+By reading, an operator who only publishes the tables again gives the subscriber new positions with old rows. The guide warns of that.

@@ -7,13 +7,19 @@ from pathlib import Path
 import pytest
 
 from harness import eventually
+from known_issues import open_bug
 from servers import postgres_programs
 from test_postgres import Small
 from test_postgres_upkeep import write
 from test_postgres_views import COUNT, publisher_and_subscriber, subscribe
 
+BARE = pytest.param(
+    "restore with no comments",
+    marks=open_bug("subscriber-loses-rows-of-replaced-tables", "2 tables are published"),
+)
 
-@pytest.mark.parametrize("change", ["restart", "drop", "restore"])
+
+@pytest.mark.parametrize("change", ["restart", "drop", "restore", BARE])
 def test_only_tables_that_have_been_replaced_are_unpublished(tmp_path: Path, change: str) -> None:
     with ExitStack() as stack:
         source, copy = publisher_and_subscriber(stack)
@@ -25,12 +31,13 @@ def test_only_tables_that_have_been_replaced_are_unpublished(tmp_path: Path, cha
             node.kill()
         if change == "drop":
             assert source.query("DROP TABLE meridian.shards CASCADE") == ()
-        elif change == "restore":
+        elif change != "restart":
             dump = subprocess.check_output([programs / "pg_dump", "-Fc", source.url])
             restore = [programs / "pg_restore", "--clean", "-1", "-n", "meridian"]
+            restore += [] if change == "restore" else ["--no-comments"]
             subprocess.run([*restore, "-d", source.url], input=dump, check=True)
         for node in cluster.sql:
             node.start()
         source.at(write(cluster, "b"))
-        published = source.query("SELECT count(*) FROM pg_publication_tables")
-        assert published == (2 if change == "restart" else 0,)
+        [count] = source.query("SELECT count(*) FROM pg_publication_tables")
+        assert count == (2 if change == "restart" else 0), f"{count} tables are published"

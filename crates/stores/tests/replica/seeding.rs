@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 use std::time::Duration;
 
 use meridian_model::query::{Query, QueryError};
-use meridian_model::{FoldNumber, Index, Peer, StoreKind};
+use meridian_model::{FoldNumber, Index, Peer, StoreKind, ValueRef};
 use meridian_protocol::status::{LogCheck, Status, StoreActivity};
 use meridian_protocol::{Input, Message, SeedMessage};
 use meridian_stores::JobClass;
@@ -706,6 +706,33 @@ fn sql_is_shown_a_spooled_feed_only_if_the_log_has_it() {
         let (shown, head) = (shown_to_sql(&mut world, me), world.feed.records.len() as u64);
         assert!(if is_lost { shown <= Some(head) } else { shown == Some(head) }, "{shown:?}");
     }
+}
+
+// Known issue: overloaded-seeding-keeps-sql-closed.
+#[test]
+#[should_panic(expected = "SQL was closed for as long as the load lasted")]
+fn sql_is_shown_a_seeded_copy_that_cannot_keep_up() {
+    let (mut world, me, far) = lagging(StoreKind::Kv, u64::MAX);
+    world.closed_to_sql.entry(me).or_default();
+    world.start(me);
+    world.until(|world| far.iter().any(|it| chunks_from(world, *it) > 0));
+    let (text, mut was_shown, mut seeded_for) = ("x".repeat(64 << 10), false, 0);
+    // It applies about half of what is written.
+    while seeded_for < 10 {
+        for _ in 0..8 {
+            let write = crate::common::set("large", "text", ValueRef::String(&text));
+            world.fold(None, vec![crate::common::entry(world.feed.position.next(), vec![write])]);
+        }
+        world.stuck = vec![JobClass::Apply];
+        world.run_for(1_000);
+        let is_seeded = world.status(me).seedings > 0;
+        was_shown |= is_seeded && world.copies[&me].store.is_disputed() == Some(false);
+        seeded_for += u32::from(is_seeded);
+        world.stuck.clear();
+        world.run_for(1);
+    }
+    assert!(shown_to_sql(&mut world, me).is_some(), "it opens once the load stops");
+    assert!(was_shown, "SQL was closed for as long as the load lasted");
 }
 
 #[test]
