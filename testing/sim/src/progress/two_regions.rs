@@ -322,9 +322,16 @@ fn a_quorum_needs_a_disk_whose_every_sync_takes_most_of_a_second() {
 fn a_hub_restarts_beside_a_dead_one() {
     tell(1, spread_out(), async |sim| {
         let down = crash(sim, |it| it.region() == WEST || it == hub(EAST, 0));
+        // After a silent death, the sequencer would take a minute to suspend it.
+        sim.world().reset_connections(hub(EAST, 0));
         go_on(sim, &[EAST, CENTRAL]).await;
         restart(sim, &crash(sim, |it| it == hub(EAST, 1)));
-        opens(sim, CENTRAL).await;
+        let write = serial_write(shipment(1), SteadyLoad::new(sim).next(), None, Ack::Regional);
+        sim.ask(gateway(sim, EAST), write, bound(sim)).await.expect("east's own groups go on");
+        // Each service has one client name, and `go_on` has used the others' ids.
+        let (service, end) =
+            (RequiredService::ReadThenCommit, sim.now() + Duration::from_millis(1));
+        held_to(sim.clone(), gateway(sim, CENTRAL), service, CONVERGENCE, end).await;
         restart(sim, &down);
     });
 }
