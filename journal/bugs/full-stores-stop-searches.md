@@ -37,3 +37,17 @@ The copies cannot apply what they have no room for, so either writes or fresh qu
 ## Cost
 
 None.
+
+## What was tried
+This is about the bookmark that covers a later write. Two changes were built.
+
+- **The gateway asks where the copies have stopped, whatever the bookmark.** The expected failure passes, by an answer at 10 for a bookmark at 11. That breaks promise 4, and the test before it fails.
+  The expected failure's stores never pass 10, so no change to the gateway alone can pass it rightly.
+- **A store that is low on disk goes on applying in memory, and starts no save.** On nine processes, every index's disk was filled, writes were sent until one was refused, and a search carried the last one's bookmark.
+  It was refused in two runs of two before, and answered at that write in two of two after. `verify` agreed, and the four tests of full disks on processes that were run passed.
+
+The second works in that case, and is the one to finish. It was not kept, for these reasons:
+
+- `a_stopped_copy_that_the_log_has_left_behind_is_not_refilled` fails, since such a copy no longer stops. Its status would still say that it had.
+- By reading, an index saves in the middle of a large fold, and an import writes tables. Either would fail, reopen the store and be tried again, where the store now stays open and answers.
+- It still stops once its memory for unsaved writes is full, and the simulator's full disks were not run with it.

@@ -38,7 +38,7 @@ Links inside a region are not relayed, since promise 19 asks for a quorum of mac
 ## What is left
 
 - **Links that each work only one way.** A route needs one link that works both ways, as a TCP connection does. If one link carries only east's messages and another only west's, nothing commits.
-  A firewall that lets only one end dial would do that. Each region would have to be told, by the other link, which of its messages arrive. That has not been built.
+  A firewall that lets only one end dial would do that. Each region would have to be told, by the other link, which of its messages arrive. That has not been built; [flooding](#what-was-tried) has.
 - **Time, at the greatest distances.** Finding the last link takes up to two round trips, and an election may follow. At 2 s a few such patterns in the simulator passed the bound.
 - The machines at the link's ends must reach their own region's hubs, or a replica of their stripe that does. Beyond 24 machines in a region, only some of the links that carry no pings are tried.
 
@@ -56,3 +56,12 @@ Links inside a region are not relayed, since promise 19 asks for a quorum of mac
 A ping is some 20 to 45 bytes longer, and the peer protocol has a new version. While a replica is down, its peers abroad ping it by a detour twice a second.
 While a region is away, machines ping more of its machines. Each machine keeps idle connections to those, and hubs a second one to each other.
 A detour adds a few local hops, and may take batches through a hub.
+
+## What was tried
+
+For links that each work only one way, a router with no route to a region was made to flood. It sent each detour to all of its own hubs and all of its neighbours there, and each hub passed it to all of its own. That is some 15 lines.
+`one_link_carries_each_way` then passed, as did the 19 other tests of `two_regions.rs`, and the 23 other stories of progress that there was time for. It was not run on processes, or in a sweep of seeds.
+
+So flooding ends the stall, but it was not kept. No route is also what every real cut looks like, and there it sends some nine copies of each small message abroad, with three hubs a region, for the first 4 s, and pings for as long as the cut lasts.
+Once the flood is answered, batches go that way too, each in as many copies. That figure is counted from the code, and not measured.
+No reaction to slowness may add work. A fix should flood only pings, and have their echoes name the link that carried them, which changes the ping's format.

@@ -10,7 +10,7 @@ West was down, and east-1 dead. East-2 was restarted cleanly. East's own groups 
 The merger of several regions has no [suspensions](../second-restart.md), since the other regions register its voters. With one of them away they cannot.
 
 ## Not fixed yet
-These were worked through on paper, and none was built.
+These were worked through on paper. Only the second was [built](#what-was-tried).
 
 | option | why not |
 |---|---|
@@ -22,3 +22,13 @@ A second look found one more price. Sponsorship is what lets [a clone](clone-bes
 
 ## Test
 [`two_regions.rs`](../../testing/sim/src/progress/two_regions.rs): `a_hub_restarts_beside_a_dead_one` is expected to fail.
+
+## What was tried
+The second option was built: a hub that its sequencer has registered beside a suspended member vouches for itself in the merger.
+On real nodes, the case that showed the bug then committed 0.3 s after the restart, and the simulator's test passed.
+
+It loses data. In the replicas' harness, two hubs of east and two of west commit a fold. West and one of those in east go away, and the other is put back to before the fold.
+Without the word, central elects nobody. With it, central commits another record in that fold's place. It was not kept.
+
+The attempt also showed that the test could not have passed. Its hub died in silence, so the sequencer had no suspension either; and its last probe reused an id.
+It now closes the dead hub's connections, and checks that east acks a `regional` write before it asks central for a verdict.

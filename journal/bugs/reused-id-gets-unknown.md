@@ -20,3 +20,14 @@ The gateway could not simply count denials. An answer does not say which copy it
 
 ## Cost
 Held runs may take a quarter of a leader's room for waiting writes. Past that they are deferred, as before.
+
+## What was tried
+Two changes were built, and run in the gateway's and the stripe's harnesses.
+
+1. **The gateway takes the denial as final, however many copies it sent.** The expected failure passes, but the answer can be wrong. A write ran, its client's name was forgotten, and another write ran under the id with a newer stamp.
+   A late copy of the first was then denied as reused. Its caller would be told that it had no effect.
+2. **Besides, the stripe says `too_old` if the stamp is no newer than what had been forgotten when the name came back.** That copy is then `too_old`, and the stripe's 30 tests pass.
+   But so was a different write with an old stamp under the remembered id, which promise 8 says is `invalid`. The table cannot tell those two apart.
+
+So the second only moves the vague answer. It would also need an edition, since a leader of 0.2.0 gives the old denial, and the certifiers share the table. Neither was kept.
+A new kind of denial, for an id under which this write cannot have run, would settle most cases and change no other. That was not built.

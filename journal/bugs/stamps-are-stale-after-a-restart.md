@@ -20,3 +20,15 @@ A gateway that starts while all of its hubs are catching up gives no stamp until
 
 ## What is left
 Only a hub knows whether its replay has ended, and it does not say. `a_stamp_is_not_taken_from_a_hub_whose_replay_has_paused` is expected to fail.
+
+## What was tried
+Two changes were built. In the simulator, every node was killed under load, some were started, and east was asked for a stamp 4 s later. There were three choices of nodes, with four seeds each.
+
+| change | result |
+|---|---|
+| none | Every run gave a stamp. Six of twelve were one or two positions before the last ack. |
+| No stamp until a hub has caught up, however long it pauses. | The expected failure passes. But with two regions back and east vouched for, east took `regional` writes and gave no stamp, in four runs of four. |
+| Hubs say whether they have certified all that they know to be committed, and the gateway waits for that too. | Every run gave a stamp, and all twelve were one or two positions short. |
+
+The first trades a `too_old` for a region whose clients can give no new id a stamp. The second changes a message, and shows that the end of a replay is not enough: until the merger has a quorum,
+a hub cannot know that its last folds were committed. These runs had no pause in a replay, so they do not measure what the second gains there. Neither was kept.
