@@ -11,8 +11,7 @@ The gateway took the log for empty, and so knew of no [former log](../former-log
 
 ## Fix
 `restore` exits with 1, and names the node, until every gateway has heard of it. A gateway never unlearns that while it runs.
-One that starts later lets no such id through on the word of a hub that is starting and shows an empty log, until that has come no further for a second, [as for stamps](stamps-are-stale-after-a-restart.md).
-Waiting until it had caught up was tried first. A cut-off region that had been vouched for then took no such `regional` write.
+One that starts later [needs proof](restarted-gateway-misses-the-restore.md) that the log is empty.
 
 A barrier before each such id, while the log seems empty, would let the command succeed beside a dead node. But a new cluster's regions could then take no `regional` write with such an id while they were cut off.
 

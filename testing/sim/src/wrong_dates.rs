@@ -5,7 +5,9 @@ use std::time::Duration;
 
 use meridian_model::api::{Ack, At, Call, Reply};
 use meridian_model::cluster::ClusterFile;
-use meridian_model::{Cluster, ClusterId, Date, Edition, Position, Region, Selection};
+use meridian_model::{Cluster, ClusterId, Date, Edition, Peer, Position, Region, Selection};
+use meridian_protocol::Message;
+use meridian_protocol::disk::TapeId;
 use meridian_protocol::planted::{Bug, plant};
 
 use crate::load::{TIMEOUT, serial_write, shipment};
@@ -162,4 +164,51 @@ fn a_date_that_was_ahead_for_longer_than_its_lead_is_doubted_from_its_leap_on() 
 #[should_panic(expected = "is misdated")]
 fn misdated_times_are_still_refused_under_edition_1() {
     crate::measure(0, one_node(Edition::OLDEST), outlive_a_leap).unwrap();
+}
+
+#[test]
+fn hubs_that_only_copy_verdicts_vouch_for_no_time() {
+    let story = async |sim: &Sim| {
+        let (all, west) = (Vec::from_iter(sim.plan.cluster.regions()), Region(2));
+        let (position, before) = write(sim, Region(0), 1).await;
+        sim.sleep(10 * HEARD).await;
+        for peer in sim.plan.cluster.peers().filter(|peer| peer.region() == west) {
+            sim.world().drop_messages(peer, |it| matches!(it, Message::Raft(TapeId::Folds, _)));
+        }
+        sim.sleep(4 * HEARD).await;
+        set_dates(sim, &all, FIRST_DATE + YEAR).await;
+        write(sim, Region(0), 2).await;
+        set_dates(sim, &all, FIRST_DATE).await;
+        write(sim, Region(0), 3).await;
+        let misdated = FIRST_DATE + sim.now();
+        sim.sleep(4 * HEARD).await;
+        for region in all {
+            assert_eq!(position_at(sim, region, misdated).await, None, "it is misdated");
+            assert_eq!(position_at(sim, region, before).await, Some(position));
+        }
+        sim.plan.cluster.peers().for_each(|peer| sim.world().drop_messages(peer, |_| false));
+    };
+    crate::measure(0, three_regions(), story).unwrap();
+}
+
+#[test]
+fn a_cut_off_region_answers_at_a_time_after_each_of_its_roles_has_restarted() {
+    let story = async |sim: &Sim| {
+        let west = Region(2);
+        let (position, time) = write(sim, west, 1).await;
+        sim.sleep(2 * HEARD).await;
+        let (near, far): (Vec<_>, Vec<_>) =
+            (sim.plan.cluster.peers()).partition(|it| it.region() == west);
+        far.iter().for_each(|peer| sim.world().crash(*peer));
+        for kind in [true, false] {
+            for peer in near.iter().filter(|it| matches!(it, Peer::Hub { .. }) == kind) {
+                sim.world().crash(*peer);
+                sim.world().restart(*peer);
+                sim.sleep(2 * HEARD).await;
+            }
+        }
+        assert_eq!(position_at(sim, west, time).await, Some(position));
+        far.iter().for_each(|peer| sim.world().restart(*peer));
+    };
+    crate::measure(0, three_regions(), story).unwrap();
 }

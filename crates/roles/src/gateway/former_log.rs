@@ -56,7 +56,7 @@ impl Gateway {
         let mut caveats = self.view.former_log.get().map(FormerLog::caveats).unwrap_or_default();
         caveats.restores.extend(self.view.restore().map(|restore| restore.at));
         caveats.doubtful_times = self.view.doubtful_times().collect();
-        (self.view.has_progress() && !self.lacks_former_log()).then_some(caveats)
+        (self.view.date().is_some() && !self.lacks_former_log()).then_some(caveats)
     }
 
     pub(super) fn fetch_former_log(&mut self, now: Instant, effects: &mut Vec<Effect>) {
@@ -81,7 +81,7 @@ impl Gateway {
     }
 
     /// Refuses an id that may have run there. Returns whether the task must wait to know.
-    pub(super) fn await_former_log(&mut self, now: Instant, task: &Task) -> Result<bool, Error> {
+    pub(super) fn await_former_log(&mut self, task: &Task) -> Result<bool, Error> {
         // Any other id's stamp says which log it is for.
         let keys = task.keys().filter(|key| key.stamp.is_none_or(|stamp| stamp.log.is_none()));
         let mut ids = keys.map(|key| &key.id);
@@ -89,10 +89,10 @@ impl Gateway {
             Some(log) if ids.any(|id| log.may_have_run(id)) => Err(may_have_run()),
             Some(_) => Ok(false),
             // A write with a regional ack comes this far before any hub has said how the log began,
-            // or while one that is replaying has yet to reach the restore.
+            // or while those that it hears have yet to reach the restore.
             None => {
-                let may_be_behind = !self.view.has_progress()
-                    || (self.view.is_imported().is_none() && !self.view.has_replayed(now));
+                let may_be_behind =
+                    self.view.is_imported().is_none() && !self.view.has_seen_empty_log;
                 let must_wait = may_be_behind && ids.next().is_some();
                 self.has_early_bookmark |= must_wait;
                 Ok(self.lacks_former_log() || must_wait)

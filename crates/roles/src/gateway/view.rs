@@ -5,8 +5,9 @@ use std::time::Duration;
 
 use meridian_model::api::{Code, Error};
 use meridian_model::{
-    BlockNumber, Bookmark, Cluster, Date, DateSpan, Epoch, Generations, Instant, Lane, LogExtent,
-    LogId, LogPoint, LogTime, Origin, Position, Region, Restore, SealedBlock, Stamp, Stripe,
+    BlockNumber, Bookmark, Cluster, Date, DateSpan, Epoch, FoldNumber, Generations, Instant, Lane,
+    LogExtent, LogId, LogPoint, LogTime, Origin, Position, Region, Restore, SealedBlock, Stamp,
+    Stripe,
 };
 use meridian_protocol::planted::Bug;
 use meridian_protocol::timing::VOUCH_TIMEOUT;
@@ -40,8 +41,17 @@ struct HubReport {
     generations: Generations,
     sealed: BlockNumber,
     health: RegionHealth,
+    names_sequencer: bool,
     round_trip: Duration,
     heard: Instant,
+}
+
+/// From the furthest progress that had a date. A hub gives none unless it knows the doubts too.
+#[derive(Default)]
+struct LogDates {
+    fold: FoldNumber,
+    date: Option<Date>,
+    doubtful_times: Vec<DateSpan>,
 }
 
 pub(super) struct RegionState {
@@ -49,6 +59,7 @@ pub(super) struct RegionState {
     home: Origin,
     /// The furthest that any certifier has come, and when its log time was first heard.
     progress: (CertifierProgress, Instant),
+    dates: LogDates,
     pub(super) branch: Branch,
     pub(super) former_log: FormerLogFetch,
     /// The head before each recent update, and when that update came.
@@ -65,6 +76,10 @@ pub(super) struct RegionState {
     first_heard: Option<Instant>,
     /// Whether each hub's last progress was from another log.
     dissent: Vec<bool>,
+    /// Whether each hub's last progress had no position.
+    shows_empty_log: Vec<bool>,
+    /// At some time since the gateway started, no restore had succeeded. A later one waits for it to hear.
+    pub(super) has_seen_empty_log: bool,
     /// Some hub has said that its position is not an old one.
     has_snapshot: bool,
     pub(super) round_trip: Duration,
@@ -77,6 +92,7 @@ impl RegionState {
         Self {
             home: Origin::first(home),
             progress: Default::default(),
+            dates: LogDates::default(),
             branch: Branch::default(),
             former_log: FormerLogFetch::Idle,
             trail: VecDeque::new(),
@@ -88,6 +104,8 @@ impl RegionState {
             hubs: vec![None; cluster.lanes().len()],
             first_heard: None,
             dissent: vec![false; cluster.lanes().len()],
+            shows_empty_log: vec![false; cluster.lanes().len()],
+            has_seen_empty_log: false,
             has_snapshot: false,
             round_trip: Duration::ZERO,
             sequencer: None,
@@ -110,7 +128,7 @@ impl RegionState {
 
     pub(super) fn doubtful_times(&self) -> impl Iterator<Item = DateSpan> {
         let former = self.former_log.get().into_iter().flat_map(|log| log.doubtful_times.iter());
-        self.progress.0.doubtful_times.iter().copied().chain(former)
+        self.dates.doubtful_times.iter().copied().chain(former)
     }
 
     /// Refuses a time at which entries may have been given wrong ones. The doubt may yet pass.
@@ -127,7 +145,7 @@ impl RegionState {
     }
 
     pub(super) fn date(&self) -> Option<Date> {
-        self.progress.0.date
+        self.dates.date
     }
 
     /// Refuses a position that the log has skipped. Returns whether it is known not to have.
@@ -214,6 +232,7 @@ impl RegionState {
             || (has_restarted && may_lack_tip)
             || self.branch.differs_from(progress);
         self.dissent[lane.index()] = differs;
+        self.shows_empty_log[lane.index()] = theirs.position == Position::ZERO;
         !differs
     }
 
@@ -286,9 +305,15 @@ impl RegionState {
         self.acked = self.acked.max(position);
     }
 
-    /// Returns whether the head has moved.
-    pub(super) fn on_progress(&mut self, now: Instant, progress: CertifierProgress) -> bool {
-        let has_moved = progress.head.fold > self.progress.0.head.fold;
+    /// Returns whether the head or the date has moved.
+    pub(super) fn on_progress(&mut self, now: Instant, mut progress: CertifierProgress) -> bool {
+        let (fold, date) = (progress.head.fold, progress.date);
+        let is_dated_later = date.is_some() && fold > self.dates.fold;
+        if is_dated_later {
+            let doubtful_times = std::mem::take(&mut progress.doubtful_times);
+            self.dates = LogDates { fold, date, doubtful_times };
+        }
+        let has_moved = fold > self.progress.0.head.fold;
         if has_moved {
             // A new leader's first fold repeats the old time, however long the election took.
             let heard = if progress.time > self.progress.0.time { now } else { self.progress.1 };
@@ -296,7 +321,7 @@ impl RegionState {
             self.trail.push_back((now, self.progress.0.head.position));
             self.progress = (progress, heard);
         }
-        has_moved
+        has_moved || is_dated_later
     }
 
     /// Returns whether a leader has changed.
@@ -311,7 +336,17 @@ impl RegionState {
         }
         self.first_heard.get_or_insert(now);
         let round_trip = latest.round_trip.min(Duration::from_secs(10));
-        *last = Some(HubReport { revision, generations, sealed, health, round_trip, heard: now });
+        let (names_sequencer, heard) = (latest.sequencer.is_some(), now);
+        *last = Some(HubReport {
+            revision,
+            generations,
+            sealed,
+            health,
+            names_sequencer,
+            round_trip,
+            heard,
+        });
+        self.has_seen_empty_log |= self.is_log_empty();
         let known = self.stripes.iter_mut().zip(latest.stripes);
         let mut changed = false;
         for (known, claimed) in known.chain([(&mut self.sequencer, latest.sequencer)]) {
@@ -322,6 +357,20 @@ impl RegionState {
             self.check_health(now);
         }
         changed
+    }
+
+    /// Whether the hubs that show an empty log cannot have missed a restore that has succeeded.
+    ///
+    /// One that is open is current. In a cut it takes most of them, since `restore` waits for most; and
+    /// none counts if the region may have lost its disks. One that was put back has no sequencer yet.
+    fn is_log_empty(&self) -> bool {
+        let reports = self.hubs.iter().zip(&self.shows_empty_log);
+        let mut empty =
+            reports.filter_map(|(report, is_empty)| report.as_ref().filter(|_| *is_empty));
+        let cut_off =
+            empty.clone().filter(|it| it.health == RegionHealth::CutOff && it.names_sequencer);
+        (2 * cut_off.count() > self.hubs.len() && self.epoch() == Epoch(0))
+            || empty.any(|it| it.health == RegionHealth::Open)
     }
 
     /// Returns whether it has changed.

@@ -34,7 +34,7 @@ impl Gateway {
         {
             task.stage = TaskStage::Waiting(Freshness::Known);
         }
-        if self.await_former_log(now, task)?
+        if self.await_former_log(task)?
             || self.await_branch(now, task, at)?
             || self.await_stamp(now, task)?
         {

@@ -10,8 +10,8 @@ use meridian_certifier::Certifier;
 use meridian_flow::Grant;
 use meridian_log::DoubtfulTimes;
 use meridian_model::{
-    Cluster, Date, DateSpan, Edition, HistoryLength, Instant, Outcome, Peer, Position, Region,
-    Timeline,
+    Cluster, Date, DateSpan, Edition, FoldNumber, HistoryLength, Instant, Outcome, Peer, Position,
+    Region, Timeline,
 };
 use meridian_protocol::flat::FlatVerdict;
 use meridian_protocol::records::Watermark;
@@ -60,6 +60,9 @@ pub(super) struct GatewaySubscriptions {
     pub(super) has_full_shard: bool,
     /// See [`meridian_log::Merger::live_timeline`].
     pub(super) live_timeline: Option<Timeline>,
+    /// The last fold that the merger has examined for doubts. A certifier that has copied its way past
+    /// that tells gateways no date.
+    pub(super) doubted_through: FoldNumber,
     doubtful_times: Vec<DateSpan>,
     /// Gateways are told of no later date, so they refuse any later time.
     last_trusted_date: Option<Date>,
@@ -170,6 +173,8 @@ impl GatewaySubscriptions {
         self.revision.1 += u64::from(has_changed);
         metadata.revision = self.revision;
         let head = certified.head();
+        let date = certified.date.min(self.last_trusted_date.or(certified.date));
+        let date = date.filter(|_| head.fold <= self.doubted_through);
         let Self { beat, lane, lanes, .. } = *self;
         for (number, subscriber) in &mut self.gateways {
             let gateway = Peer::Gateway { region: self.region, number: *number };
@@ -202,7 +207,7 @@ impl GatewaySubscriptions {
                         .live_timeline
                         .is_none_or(|it| certified.layout.timeline < it),
                     time: certified.layout.time,
-                    date: certified.date.min(self.last_trusted_date.or(certified.date)),
+                    date,
                     doubtful_times: Vec::new(),
                     fresh_from,
                     is_imported: core.is_imported(),

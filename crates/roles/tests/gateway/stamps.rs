@@ -3,15 +3,17 @@
 use meridian_model::api::{Ack, Call, Code, IdempotencyKey};
 use meridian_model::cluster::ClusterFile;
 use meridian_model::{
-    BlockNumber, Edition, FormerLog, LogExtent, LogId, LogTime, Position, Region, RequestId,
-    Restore, Stamp, Timeline,
+    BlockNumber, Edition, Epoch, FormerLog, Lane, LogExtent, LogId, LogTime, Peer, Position,
+    Region, RequestId, Restore, Stamp, Timeline,
 };
 use meridian_protocol::{
     AppendResult, CertifierProgress, DenialReason, Input, Message, RegionHealth, RegionMetadata,
     Role,
 };
 
-use crate::harness::{HUB, TestGateway, cluster, metadata, point, progress, set, transact, write};
+use crate::harness::{
+    HUB, REGION, TestGateway, cluster, metadata, point, progress, set, transact, write,
+};
 
 const LOG: Option<LogId> = Some(LogId(5));
 
@@ -228,6 +230,47 @@ fn an_id_with_no_stamp_waits_while_a_hub_that_is_starting_shows_an_empty_log() {
         }
         let is_sent = sent.iter().any(|it| matches!(it, Message::Append { .. }));
         assert_eq!(is_sent, health == RegionHealth::Open, "{health:?}");
+    }
+}
+
+/// Whether a new gateway lets an id with no stamp through, if so many of three hubs show an empty log.
+fn is_let_through_by(hubs: u8, metadata: &RegionMetadata) -> bool {
+    let mut gateway = TestGateway::new(cluster(3, 3, 1));
+    gateway.call(unstamped_write());
+    (0..30).any(|_| {
+        for hub in (0..hubs).map(|lane| Peer::Hub { region: REGION, lane: Lane(lane) }) {
+            gateway.hear(hub, Message::Progress(progress(1, 0)));
+            gateway.hear(hub, Message::RegionMetadata(metadata.clone()));
+        }
+        // A leader's name may come from a hub that says nothing of the log.
+        let named = RegionMetadata { health: RegionHealth::Starting, ..self::metadata(Some(1)) };
+        gateway.hear(Peer::Hub { region: REGION, lane: Lane(2) }, Message::RegionMetadata(named));
+        gateway.wait(100);
+        gateway.tick().all.iter().any(|(_, it)| matches!(it, Message::Append { .. }))
+    })
+}
+
+fn unstamped_write() -> Call {
+    let id = RequestId { client: "depot".into(), sequence: 1 };
+    let (entity, changes) = ("a".into(), [("n", None)].into_iter().collect());
+    let idempotency_key = Some(IdempotencyKey::new(id, 0));
+    Call::Write { idempotency_key, entity, changes, ack: Ack::Regional }
+}
+
+#[test]
+fn an_id_with_no_stamp_waits_while_hubs_that_show_an_empty_log_may_have_missed_a_restore() {
+    let hub = |health, term| RegionMetadata { health, ..metadata(term) };
+    let cut_off = hub(RegionHealth::CutOff, Some(1));
+    for (case, hubs, metadata, is_let_through) in [
+        ("open", 1, hub(RegionHealth::Open, Some(1)), true),
+        ("most are cut off", 2, cut_off.clone(), true),
+        ("one is cut off", 1, cut_off.clone(), false),
+        ("starting", 2, hub(RegionHealth::Starting, Some(1)), false),
+        ("behind", 2, hub(RegionHealth::Behind, Some(1)), false),
+        ("perhaps put back", 2, hub(RegionHealth::CutOff, None), false),
+        ("rebuilt", 2, RegionMetadata { epoch: Epoch(1), ..cut_off }, false),
+    ] {
+        assert_eq!(is_let_through_by(hubs, &metadata), is_let_through, "{case}");
     }
 }
 
