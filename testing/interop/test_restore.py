@@ -3,11 +3,14 @@
 # mypy: allow-untyped-defs
 
 import subprocess
+from contextlib import ExitStack
 from datetime import UTC, datetime
+from pathlib import Path
 
 from harness import BINARY, PATIENCE, ROOT, Cluster, Process
 from test_backup import KEYS, call, meridian, refusal
 from test_backup_faults import meddled, trim
+from test_postgres import Small
 
 
 def write(cluster, n):
@@ -188,3 +191,23 @@ def test_a_restore_names_a_copy_that_does_not_take_the_backup(tmp_path):
             restore = Process(command, tmp_path / "restore.log")
             with restore:
                 assert restore.child.wait(PATIENCE) == 0
+
+
+def test_a_restore_names_the_copies_that_do_not_answer(tmp_path: Path) -> None:
+    with Cluster.alone(tmp_path / "old") as old:
+        write(old, 1)
+        old.run("backup", "--to", tmp_path / "backup")
+    with ExitStack() as stack:
+        new = Small(tmp_path / "new", stack, "")
+        spare = new.add("spare", roles=["archive/0"])
+        new.describe(["main", "spare"])
+        for node in new.main, spare:
+            stack.enter_context(node)
+        new.run("init", "--found")
+        spare.kill()
+        words = BINARY, "restore", "--from", tmp_path / "backup", "--cluster", new.file
+        command = [str(word) for word in words]
+        done = subprocess.run(command, capture_output=True, text=True, timeout=PATIENCE)
+    assert done.returncode == 0, done.stderr
+    assert "not in every copy" in done.stderr
+    assert "spare" in done.stderr

@@ -80,6 +80,7 @@ pub async fn restore(
     };
     until_built(cluster, restore, stage, progress).await?;
     until_every_gateway_knows(cluster).await?;
+    until_most_hubs_know(cluster, restore).await?;
     ensure!(
         earlier.is_none() || !has_writes_after(cluster, restore.at).await?,
         "this cluster is not empty: it was restored through position {} before, and has taken \
@@ -109,7 +110,8 @@ async fn until_built(
     let (mut advanced, mut said) = (began, (began, String::new()));
     loop {
         let polled = ClusterStatus::take(cluster).await;
-        let (unbuilt, is_needed) = unbuilt(&polled, restore, progress);
+        let Unbuilt { sentences, is_needed, is_awaited } = unbuilt(&polled, restore, progress);
+        let unbuilt = sentences.join("; ");
         if unbuilt.is_empty() {
             return Ok(());
         }
@@ -120,9 +122,11 @@ async fn until_built(
             }
         }
         // A copy that is being seeded shows no progress, so it gets as long again as the others took.
-        if !is_needed && advanced.elapsed() > PATIENCE.max(advanced - began) {
+        let has_stalled = advanced.elapsed() > PATIENCE.max(advanced - began);
+        if !is_needed && (has_stalled || !is_awaited) {
             progress(RestoreProgress::Note(format!(
-                "warning: every shard has the data, but not in every copy: {unbuilt}"
+                "warning: every shard has the data, but not in every copy: {unbuilt}. Keep the \
+                 backup until `meridian status` says that the cluster is healthy"
             )));
             return Ok(());
         } else if said.0.elapsed() > PATIENCE && said.1 != unbuilt {
@@ -151,6 +155,27 @@ async fn until_every_gateway_knows(cluster: &Arc<Cluster>) -> Result<()> {
                  would run old requests again. Send it no writes until it is back, or has been \
                  removed, and then run this again",
                 cluster.region_name(peer.region())
+            )
+        })?;
+    }
+    Ok(())
+}
+
+/// A gateway that starts in a cut-off region takes the log for empty if most of its hubs do.
+async fn until_most_hubs_know(cluster: &Arc<Cluster>, restore: Restore) -> Result<()> {
+    for region in cluster.regions() {
+        let most_know = |polled: &ClusterStatus| {
+            let knowing = polled.roles().filter(|(peer, status)| {
+                peer.region() == region
+                    && matches!(status, Status::Hub(it) if it.certified.position >= restore.at)
+            });
+            2 * knowing.count() > cluster.lanes().len()
+        };
+        wait_for(cluster, OPEN_TIMEOUT, most_know).await.with_context(|| {
+            format!(
+                "the data is restored, but most hubs of {} have not heard of that, so it could run old \
+                 requests again. Send it no writes until they are back, and then run this again",
+                cluster.region_name(region)
             )
         })?;
     }
@@ -322,9 +347,17 @@ async fn ask_to_save(polled: &ClusterStatus, at: Position) {
     join_all(Vec::from_iter(commands)).await;
 }
 
-/// Names the roles that lack the history, and says whether some shard has no copy that is built.
-/// Other roles on nodes that do not answer are left out.
-fn unbuilt(polled: &ClusterStatus, restore: Restore, progress: Progress<'_>) -> (String, bool) {
+/// The roles that lack the history.
+#[derive(Default)]
+struct Unbuilt {
+    sentences: Vec<String>,
+    /// Some shard has no copy that is built.
+    is_needed: bool,
+    /// Some are on nodes that answer.
+    is_awaited: bool,
+}
+
+fn unbuilt(polled: &ClusterStatus, restore: Restore, progress: Progress<'_>) -> Unbuilt {
     let (cluster, statuses) = (&polled.cluster, BTreeMap::from_iter(polled.roles()));
     let is_built = |peer: &Peer| match statuses.get(peer) {
         Some(it @ Status::Store(store)) => {
@@ -337,7 +370,7 @@ fn unbuilt(polled: &ClusterStatus, restore: Restore, progress: Progress<'_>) -> 
     let gateways = cluster.peers().filter(|peer| matches!(peer, Peer::Gateway { .. }));
     let (built, of) = (stores.clone().filter(is_built).count(), stores.clone().count());
     progress(RestoreProgress::Built { stores: built, of });
-    let (mut sentences, mut is_needed) = (Vec::new(), false);
+    let Unbuilt { mut sentences, mut is_needed, mut is_awaited } = Unbuilt::default();
     for peer in stores.chain(gateways).filter(|peer| !is_built(peer)) {
         let is_store = matches!(peer, Peer::Store { .. });
         let is_spare = !is_store || cluster.siblings(peer).iter().any(is_built);
@@ -346,7 +379,8 @@ fn unbuilt(polled: &ClusterStatus, restore: Restore, progress: Progress<'_>) -> 
         is_needed |= !is_spare;
         if cluster.host(peer).is_some_and(|node| polled.nodes[node].is_ok()) {
             sentences.push(format!("{role} {}", trouble.unwrap_or(Trouble::Lagging)));
-        } else if !is_spare {
+            is_awaited = true;
+        } else if is_store {
             sentences.push(format!("{role} does not answer"));
         }
     }
@@ -359,7 +393,7 @@ fn unbuilt(polled: &ClusterStatus, restore: Restore, progress: Progress<'_>) -> 
             ));
         }
     }
-    (sentences.join("; "), is_needed)
+    Unbuilt { sentences, is_needed, is_awaited }
 }
 
 #[cfg(test)]
