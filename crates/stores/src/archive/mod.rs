@@ -320,7 +320,9 @@ impl Archive {
                 Err(StoreError::BadCheckpoint)
             }
             None | Some((Position::ZERO, _)) => {
-                self.replace(writer, Catalog::default(), false)?;
+                // If the donor is lost it may go back to its feed, which is trimmed behind that fold.
+                let mark = Some(saved.mark).filter(|it| it.position == Position::ZERO);
+                self.replace(writer, Catalog::empty(mark.unwrap_or_default()), false)?;
                 Ok(ArchiveRestore::onto(Catalog::default(), prefix.is_some()))
             }
             Some((_, Some(theirs)))
@@ -374,7 +376,13 @@ impl Store for Archive {
                 self.adopt(writer, *restore, (first + nth, batch))?;
             }
             let live = &mut *lock(&self.live);
-            assert!(live.current.is_some(), "nothing is applied half way through a restore");
+            if live.current.is_none() {
+                assert!(
+                    live.saved.objects.is_empty(),
+                    "a restore that is given up leaves it empty"
+                );
+                live.current = Some(Arc::clone(&live.saved));
+            }
             live.applied = assert_follows(live.applied, first + nth, batch);
             live.time = live.time.max(batch.time);
             live.date = batch.date.unwrap_or(live.date);

@@ -25,7 +25,7 @@ impl Archive {
         let mut incoming = begun.map(|(_, it)| it).ok_or(StoreError::BadCheckpoint);
         match ChunkBody::unpack(chunk)? {
             ChunkBody::Begin(_) => {
-                lock(&self.live).staged = None;
+                (lock(&self.live).staged, writer.incoming) = (None, None);
                 writer.remove_all_orphans(&*self.blobs)?;
                 incoming = Ok(ArchiveRestore::onto(Catalog::default(), false));
             }

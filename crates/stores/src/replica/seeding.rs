@@ -1,6 +1,6 @@
 //! When a copy is filled from a sibling or the archive instead of its feed, and when it fills others.
 
-use meridian_model::{Cluster, FoldNumber, Instant, Peer, Position, StoreKind};
+use meridian_model::{Cluster, FoldNumber, Instant, Peer, StoreKind};
 use meridian_protocol::records::Watermark;
 use meridian_protocol::timing::FAILURE_TIMEOUT;
 use meridian_protocol::{Effect, SeedMessage};
@@ -156,7 +156,6 @@ impl StoreReplica {
         let is_sure = self.stranded_since.is_some_and(|since| now - since >= 2 * FAILURE_TIMEOUT);
         let is_idle =
             !self.applying && !self.saving && !self.is_stopped() && self.backlog.bytes == 0;
-        let has_data = self.applied.position > Position::ZERO;
         let is_offered = || self.follower.offered_head(now).is_some();
         match (&mut self.recipient, base) {
             (None, Some(_)) if self.spooler.head().is_some() => {}
@@ -170,7 +169,7 @@ impl StoreReplica {
                 self.recipient = Some(Recipient::new(now, base, self.transfer, to, &self.spooler));
             }
             (Some(recipient), Some(base)) => recipient.need(base),
-            (Some(it), None) if !self.applying && it.may_stop(has_data) && is_offered() => {
+            (Some(it), None) if !self.applying && it.may_stop() && is_offered() => {
                 self.stop_seeding();
                 self.spooler.clear();
             }

@@ -6,6 +6,8 @@ mod expedite;
 mod readers;
 mod refill;
 mod replay;
+#[cfg(feature = "s3")]
+mod restore;
 mod seeding;
 mod sql;
 mod world;
