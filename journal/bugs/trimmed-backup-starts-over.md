@@ -1,22 +1,21 @@
-# An interrupted first backup of a trimmed archive starts over
+# An interrupted first backup of a trimmed archive started over
 
 ## How it showed
-An independent test of the operator's tools. The first backup of a cluster with a retention was killed near its end, and the next run copied everything again. Nothing is lost.
+An independent test of the operator's tools. The first backup of a cluster with a retention was killed near its end, and the next run copied everything again. Nothing was lost.
 
 ## Cause
-A part of a base is the state at no position, so a recipient commits nothing until it has the whole base.
+A part of a base is the state at no position, so a recipient committed nothing until it had the whole base.
 
 ## Fix
-A backup answers no queries, so it now commits each object of a base. Its next pull carries a fingerprint of that part: the base's position, and the checksum of the writes so far. A donor with the same goes on from there, and any other sends its own base whole.
+A backup answers no queries, so it commits each object of a base. The next run takes the rest from any donor, wherever that has trimmed.
 
-Going on from any donor was turned down. Copies trim at different positions, so the start of one base need not fit the end of another.
+The start of one base fits the rest of another, from the later of their ends on. A base keeps the last write of every cell, even one that unsets it, and each entity's last removal. So whatever the rest lacks has been replaced by a row that it has, and the same holds for the start.
+The backup takes the later end, and makes its checksum up to the donor's. The two starts cannot be compared, so the log must confirm the backup's writes, and the end of its base.
+
+The first fix went on only from a donor with the very same base. It guessed that a base drops removals, and that was wrong.
 
 ## Test
-`a_first_backup_goes_on_from_the_middle_of_a_trimmed_base`, in `crates/stores/src/archive/backup/tests.rs`.
+`a_first_backup_goes_on_from_the_middle_of_a_base_wherever_its_next_donor_has_trimmed`, in `crates/stores/src/archive/trim/tests.rs`, compares the result with an archive that has forgotten nothing.
 
 ## Cost
-A manifest is written for each object of a base. It still starts over if the donor has trimmed again, or if the cluster writes edition 1.
-
-## What is left
-A donor that has trimmed again no longer has the rest of the old base. Its new one lacks the rows that were overwritten between the two, so the old start with the new end is the state at no position, unless every removal in between is kept.
-A donor would have to hold an old base for a run that may never return. `it_goes_on_though_the_donor_has_trimmed_again` is expected to fail.
+A manifest is written for each object of a base. Going on needs the log's quorum. The backup keeps the rows that the later base would have left out. A donor that runs 0.2.0, and whose base goes past what the backup has, still sends all of it.

@@ -149,7 +149,9 @@ def test_a_late_summary_does_not_set_a_backup_on_s3_back(s3, own, tmp_path):
 
 
 @contextmanager
-def uncounted_archive(tmp_path: Path, shards: int) -> Iterator[Cluster]:
+def uncounted_archive(
+    tmp_path: Path, shards: int, env: dict[str, str] | None = None
+) -> Iterator[Cluster]:
     """A lone node whose archive was resharded after a trim, and so has no checksum."""
     with Cluster.alone(tmp_path / "first") as first:
         fill(first)
@@ -157,7 +159,7 @@ def uncounted_archive(tmp_path: Path, shards: int) -> Iterator[Cluster]:
         first.run("retention", "set", "1s")
         trim(first, first.dir / "archive-0")
         first.run("backup", "--to", tmp_path / "trimmed")
-    with Cluster.alone(tmp_path / "old") as old:
+    with Cluster.alone(tmp_path / "old", env=env) as old:
         # The log has none of that history, so the new shards replay the trimmed archive.
         old.run("restore", "--from", tmp_path / "trimmed")
         old.run("reshard", "--archive", str(shards))

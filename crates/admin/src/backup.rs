@@ -2,7 +2,7 @@
 //!
 //! Each shard is pulled from any sound copy, and from another if that fails. A copy sends only what
 //! the backup lacks, with a checksum of the rest. Where there is no checksum, the log must confirm that
-//! it has the backup's points. So a backup is never extended by another history.
+//! it has the backup's landmarks. So a backup is never extended by another history.
 
 use std::cell::Cell;
 use std::fs::{self, File};
@@ -100,8 +100,7 @@ pub async fn back_up(
     }
     let finished = last.as_ref().map_or(Position::ZERO, |last| last.position);
     let was_empty = last.is_some() && finished == Position::ZERO;
-    let is_verified =
-        last.is_none() || Backup::open(location).is_ok_and(|it| it.summary.is_verified);
+    let is_verified = last.as_ref().map_or(Ok(true), |last| Backup::verify(location, last))?;
     let run = BackupRun { cluster, location, log, finished, target, preferred, progress };
     let held = run.extend_all().await;
     if let (Err(error), Some(last)) = (&held, &last)
@@ -292,16 +291,16 @@ impl BackupRun<'_> {
     }
 
     async fn require_in_log(&self, backup: &ShardWriter) -> Result<()> {
-        let points = backup.points();
-        let first_lost = async |points| {
-            let lost = first_lost(self.cluster, self.log, points).await;
+        let landmarks = backup.landmarks();
+        let first_lost = async |landmarks| {
+            let lost = first_lost(self.cluster, self.log, landmarks).await;
             lost.context(
                 "cannot tell whether the cluster still has the backup's writes: run this again, or \
                  use a new folder",
             )
         };
-        let Some(lost) = first_lost(&points).await? else { return Ok(()) };
-        match first_lost(&points[points.len() - 1..]).await? {
+        let Some(lost) = first_lost(&landmarks).await? else { return Ok(()) };
+        match first_lost(&landmarks[landmarks.len() - 1..]).await? {
             Some(_) => bail!(StoreError::Diverged),
             None => bail!(MixedAfter(lost.position)),
         }
@@ -309,12 +308,8 @@ impl BackupRun<'_> {
 
     async fn pull(&self, donor: Peer, backup: &Arc<ShardWriter>) -> Result<()> {
         let from = ArchiveCopy { cluster: self.cluster.id(), peer: donor };
-        let (mut after, base_part) = (backup.saved().position, backup.base_part());
-        if base_part.is_some() && self.cluster.editions().written < Edition::SECOND {
-            // A node of 0.2.0 would take part of a base for a whole history.
-            after = Position::ZERO;
-        }
-        let request = PullRequest { from, after, base_part };
+        let (after, is_inside_base) = (backup.saved().position, backup.is_inside_base());
+        let request = PullRequest { from, after, is_inside_base };
         let server = host_of(self.cluster, donor)?;
         let mut download =
             Download::begin(server, PULL_PATH, Some(serde_json::to_vec(&request)?), SILENCE)

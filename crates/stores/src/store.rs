@@ -100,11 +100,11 @@ pub trait Store: Send + Sync {
         self.checkpoint()
     }
 
-    /// The same, for a backup that may have [part of a base](crate::backup::ShardWriter::base_part).
+    /// The same, for a backup that may have [part of a base](crate::backup::ShardWriter::is_inside_base).
     fn backup_after(
         &self,
         after: Position,
-        _base_part: Option<u64>,
+        _is_inside_base: bool,
     ) -> Result<Option<Box<dyn Checkpoint>>> {
         self.checkpoint_after(after)
     }

@@ -8,6 +8,7 @@ use std::time::{Duration, Instant};
 use anyhow::{Context, Result, ensure};
 use futures_util::future::select_ok;
 use meridian_model::{Bookmark, Cluster, LogId, LogPoint, Position};
+use meridian_stores::backup::Landmark;
 use serde::Deserialize;
 use serde_json::{Value, json};
 
@@ -30,28 +31,32 @@ pub(crate) async fn latest(cluster: &Cluster) -> Result<Bookmark> {
     through_any_gateway(cluster, async |gateway| end_of_log(cluster, gateway).await).await
 }
 
-/// The first of these points that `log` does not have.
+/// The first of these landmarks that `log` does not have.
 pub(crate) async fn first_lost(
     cluster: &Cluster,
     log: Option<LogId>,
-    points: &[LogPoint],
-) -> Result<Option<LogPoint>> {
+    landmarks: &[Landmark],
+) -> Result<Option<Landmark>> {
     let find = async |gateway: HttpEndpoint<'_>| {
         // A gateway of any other log would refuse the points too.
         let end = end_of_log(cluster, gateway).await?;
         ensure!(end.log == log, "the cluster has been founded again");
-        let has = async |points: &[LogPoint]| {
-            let bookmark = Bookmark {
-                log,
-                points: points.into(),
-                ..Bookmark::at(end.cluster, Position::ZERO)
-            };
-            anyhow::Ok(bookmark.is_plausible() && read(gateway, Some(bookmark)).await?.is_some())
+        // A bookmark can ask about several points, but only one position with no timeline.
+        let has = async |landmarks: &[Landmark]| {
+            let mut bare = landmarks.iter().filter(|it| it.timeline.is_none());
+            let position = bare.next().map_or(Position::ZERO, |it| it.position);
+            let point =
+                |it: &Landmark| Some(LogPoint { position: it.position, timeline: it.timeline? });
+            let points = landmarks.iter().filter_map(point).collect();
+            let bookmark = Bookmark { log, points, ..Bookmark::at(end.cluster, position) };
+            let can_ask =
+                bookmark.is_plausible() && bare.next().is_none() && position <= end.position;
+            anyhow::Ok(can_ask && read(gateway, Some(bookmark)).await?.is_some())
         };
-        let mut unchecked = vec![points];
-        while let Some(points) = unchecked.pop() {
-            match points.split_at(points.len() / 2) {
-                _ if has(points).await? => {}
+        let mut unchecked = vec![landmarks];
+        while let Some(landmarks) = unchecked.pop() {
+            match landmarks.split_at(landmarks.len() / 2) {
+                _ if has(landmarks).await? => {}
                 ([], lost) => return Ok(lost.first().copied()),
                 (earlier, later) => unchecked.extend([later, earlier]),
             }

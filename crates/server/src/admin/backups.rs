@@ -40,8 +40,9 @@ pub struct ArchiveCopy {
 pub struct PullRequest {
     pub from: ArchiveCopy,
     pub after: Position,
-    /// Present if that is inside a base.
-    pub base_part: Option<u64>,
+    /// Whether that is inside a base. Release 0.2.0 neither sends nor reads this.
+    #[serde(default)]
+    pub is_inside_base: bool,
 }
 
 #[derive(Clone, Copy, Serialize, Deserialize)]
@@ -107,10 +108,11 @@ pub(super) fn routes() -> Router<Arc<Admin>> {
 
 async fn pull(
     admin: State<Arc<Admin>>,
-    Json(PullRequest { from, after, base_part }): Json<PullRequest>,
+    Json(PullRequest { from, after, is_inside_base }): Json<PullRequest>,
 ) -> Result<Body, Refusal> {
     let inbox = inbox_of(&admin, from)?;
-    let checkpoint = on_store(&inbox, move |store| store.backup_after(after, base_part)).await?;
+    let checkpoint =
+        on_store(&inbox, move |store| store.backup_after(after, is_inside_base)).await?;
     let behind = || (StatusCode::SERVICE_UNAVAILABLE, format!("it has not saved through {after}"));
     let frames = try_unfold(Some(checkpoint.ok_or_else(behind)?), move |unfinished| {
         let inbox = Arc::clone(&inbox);

@@ -497,17 +497,17 @@ impl Store for Archive {
     }
 
     fn checkpoint_after(&self, after: Position) -> Result<Option<Box<dyn Checkpoint>>> {
-        self.backup_after(after, None)
+        self.backup_after(after, false)
     }
 
     fn backup_after(
         &self,
         after: Position,
-        base_part: Option<u64>,
+        is_inside_base: bool,
     ) -> Result<Option<Box<dyn Checkpoint>>> {
         let export = self.export().filter(|export| export.mark().position >= after);
         export
-            .map(|export| Ok(Box::new(export.after(after, base_part, self.sizes)?) as _))
+            .map(|export| Ok(Box::new(export.after(after, is_inside_base, self.sizes)?) as _))
             .transpose()
     }
 

@@ -94,17 +94,19 @@ impl ArchiveExport {
 
     /// Leaves out the writes through `after`, unless that is 0: an import may yet be undone there.
     /// Nor if the changes just after it are forgotten: the recipient must then take the base,
-    /// unless it has just the [start](base_part) of this one.
+    /// unless it has just the start of one. The rest of any base fits that, since a base keeps the last
+    /// write of every cell, and each last removal.
     pub(super) fn after(
         mut self,
         after: Position,
-        part: Option<u64>,
+        is_inside_base: bool,
         sizes: ArchiveSizes,
     ) -> Result<Self> {
         if after == Position::ZERO {
             self.begin[0] = ChunkBody::Begin(Some(Default::default()));
         }
-        if after == Position::ZERO || base_part(&self.catalog, after) != part {
+        let forgotten = Some(self.catalog.forgotten).filter(|it| after < it.through);
+        if after == Position::ZERO || (forgotten.is_some() && !is_inside_base) {
             return Ok(self);
         }
         let mut skipped = self.catalog.forgotten.writes;
@@ -119,7 +121,8 @@ impl ArchiveExport {
             }
         }
         let skipped = Some(skipped).filter(|_| !self.catalog.forgotten.is_uncounted);
-        let begin = [ChunkBody::Begin(Some((after, skipped)))].into();
+        let mut begin = VecDeque::from([ChunkBody::Begin(Some((after, skipped)))]);
+        begin.extend(forgotten.map(ChunkBody::Forgotten));
         Ok(Self { begin, dates: (VecDeque::new(), after), ..self })
     }
 
@@ -161,14 +164,6 @@ impl ArchiveExport {
     }
 }
 
-/// A fingerprint of the base's writes through a position, if that is inside it. Copies trim at different
-/// positions, so the start of one's base need not fit the end of another's.
-pub(super) fn base_part(catalog: &Catalog, through: Position) -> Option<u64> {
-    let objects = catalog.objects.iter().take_while(|it| it.first_position <= through);
-    let writes: WritesChecksum = objects.map(|it| it.writes).sum();
-    (through < catalog.forgotten.through).then(|| codec::fingerprint(&(catalog.forgotten, writes)))
-}
-
 /// An object in memory, of the writes that `object` has after a position.
 fn cut(
     object: &ObjectMeta,
@@ -199,6 +194,13 @@ impl Checkpoint for ArchiveExport {
         let chunk = self.next_piece()?.pack(self.chunks);
         self.chunks += 1;
         Ok(chunk)
+    }
+}
+
+impl Catalog {
+    /// Whether it has only the start of a base, which is the state at no position.
+    pub(super) fn is_inside_base(&self) -> bool {
+        self.mark.position < self.forgotten.through
     }
 }
 
@@ -249,6 +251,11 @@ impl ArchiveRestore {
                 (self.catalog.forgotten, self.chunks) = (forgotten, self.chunks + 1);
                 false
             }
+            ChunkBody::Forgotten(Forgotten { through, .. }) if self.catalog.is_inside_base() => {
+                let own = &mut self.catalog.forgotten.through;
+                (*own, self.chunks) = (through.max(*own), self.chunks + 1);
+                false
+            }
             ChunkBody::Begin(_) | ChunkBody::End(..) | ChunkBody::Forgotten(_) => {
                 return Err(BadCheckpoint);
             }
@@ -258,9 +265,7 @@ impl ArchiveRestore {
                 self.catalog.replace_runs(merge)?;
             }
         }
-        // A part of a base is the state at no position.
-        let is_whole = self.catalog.mark.position >= self.catalog.forgotten.through;
-        Ok(has_advanced && (is_whole || self.keeps_base_part))
+        Ok(has_advanced && (!self.catalog.is_inside_base() || self.keeps_base_part))
     }
 
     pub(super) fn end(mut self, mark: Watermark, time: LogTime) -> Result<Catalog> {

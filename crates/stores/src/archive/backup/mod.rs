@@ -27,7 +27,7 @@ pub use location::Location;
 use meridian_model::{Buckets, Date, Position, RestoredHistory, Timeline, codec};
 use shard::SavedShard;
 pub use summary::{BackupSource, BackupSummary};
-pub use writer::{Continuation, ShardWriter};
+pub use writer::{Continuation, Landmark, ShardWriter};
 
 use super::date_index::DateMark;
 
@@ -52,13 +52,28 @@ impl Backup {
         Self::with_summary(location, summary)?.summary.write(location)
     }
 
-    fn with_summary(location: &Location, mut summary: BackupSummary) -> Result<Self> {
+    /// Whether the last finished run is [verified](BackupSummary::is_verified). Call it before adding
+    /// to the shards, which may then no longer show that. So it is noted at once.
+    pub fn verify(location: &Location, last: &BackupSummary) -> Result<bool> {
+        if last.is_verified
+            || unverified::may_be_spoiled(location, &Self::open_shards(location, last)?)?
+        {
+            return Ok(last.is_verified);
+        }
+        BackupSummary { is_verified: true, ..last.clone() }.write(location).map(|_| true)
+    }
+
+    fn open_shards(location: &Location, summary: &BackupSummary) -> Result<Vec<SavedShard>> {
         let open = |nth| {
             let location = location.shard(nth);
-            let shard = SavedShard::open(&location, Buckets::part(nth, summary.shards), &summary);
+            let shard = SavedShard::open(&location, Buckets::part(nth, summary.shards), summary);
             shard.with_context(|| location.to_string())
         };
-        let shards: Vec<_> = (0..summary.shards).map(open).collect::<Result<_>>()?;
+        (0..summary.shards).map(open).collect()
+    }
+
+    fn with_summary(location: &Location, mut summary: BackupSummary) -> Result<Self> {
+        let shards = Self::open_shards(location, &summary)?;
         resharded::check(location, &shards)?;
         summary.is_verified =
             summary.is_verified || !unverified::may_be_spoiled(location, &shards)?;

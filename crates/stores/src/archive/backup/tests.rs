@@ -140,6 +140,29 @@ fn any_shards_restore_into_any_others_with_the_histories_of_any_position() {
 }
 
 #[test]
+fn shards_that_have_trimmed_unevenly_restore_every_change_after_the_later_trim() {
+    let folder = tempfile::tempdir().unwrap();
+    let (old, start) = (write_backup(folder.path(), 2, 9), Position(4_040));
+    let whole = histories(&old, Position(9_040));
+    let (after, through) = (Position(9_040), Position(9_040));
+    let trimmed = FeedBatch { after, through, floor: start, ..FeedBatch::default() };
+    old[1].inherit(&trimmed, &Default::default());
+    old[1].save().unwrap();
+    let backup = open(folder.path()).unwrap();
+    let restore = restore_of(&backup, through);
+    let new = [0, 1].map(|nth| restored(&backup, restore, &spec(nth, 2)));
+    let changes = |answer| match answer {
+        QueryAnswer::History { changes, .. } => changes,
+        other => panic!("{other:?} is no history"),
+    };
+    for (whole, kept) in whole.into_iter().zip(histories(&new, restore.at)) {
+        let (mut whole, kept) = (changes(whole), changes(kept));
+        whole.retain(|change| change.position > start);
+        assert_eq!((kept[0].forgotten, kept[0].position, &kept[1..]), (true, start, &whole[..]));
+    }
+}
+
+#[test]
 #[should_panic(expected = "it takes no backup")]
 fn a_half_seeded_archive_takes_the_backup_again() {
     let (folder, spec) = (tempfile::tempdir().unwrap(), spec(0, 1));
@@ -317,7 +340,8 @@ fn pull(donor: &dyn Store, to: &Location) -> crate::Result<()> {
 /// Gives the shard at `to` so many of the donor's chunks.
 fn pull_part(donor: &dyn Store, to: &Location, count: fn(usize) -> usize) -> crate::Result<()> {
     let shard = ShardWriter::open(to, &spec(0, 1))?;
-    let mut checkpoint = donor.backup_after(shard.saved().position, shard.base_part())?.unwrap();
+    let mut checkpoint =
+        donor.backup_after(shard.saved().position, shard.is_inside_base())?.unwrap();
     let mut chunks = vec![checkpoint.next_chunk()?];
     while !chunks.last().unwrap().last {
         chunks.push(checkpoint.next_chunk()?);
@@ -336,53 +360,6 @@ fn a_cluster_that_was_put_back_and_lost_only_empty_folds_extends_its_backup() {
     extend(&*donor, 4..=4, Buckets::ALL);
     pull(&*donor, &Location::Folder(backup.path().into()).shard(0)).unwrap();
     assert_eq!(open(backup.path()).unwrap().last_known(), Position(4_040));
-}
-
-#[test]
-fn a_first_backup_goes_on_from_the_middle_of_a_trimmed_base() {
-    let folder = tempfile::tempdir().unwrap();
-    let shard = |nth| Location::Folder(folder.path().into()).shard(nth);
-    let end = write_backup(folder.path(), 1, 9)[0].saved().position;
-    let donor = Arc::new(shard(0).open_archive(&spec(0, 1)).unwrap());
-    let trim = |at| Arc::make_mut(&mut crate::lock(&donor.live).saved).forgotten.through = at;
-    let first = Position(8_040);
-    for (nth, base, expected) in [
-        (1, first, Continuation::Checked),
-        (2, end, Continuation::OtherBase),
-        (3, Position(1), Continuation::OtherBase),
-    ] {
-        trim(first);
-        pull_part(&*donor, &shard(nth), |chunks| chunks / 2).unwrap();
-        let writer = ShardWriter::open(&shard(nth), &spec(0, 1)).unwrap();
-        let kept = writer.saved().position;
-        assert!(Position::ZERO < kept && kept < first, "the base starts over");
-        trim(base);
-        let mut rest = donor.backup_after(kept, writer.base_part()).unwrap().unwrap();
-        assert!(writer.continuation(&rest.next_chunk().unwrap()).unwrap() == expected);
-        let [resumed, unbroken] = [nth, nth + 3].map(|nth| {
-            pull(&*donor, &shard(nth)).unwrap();
-            histories(&[Arc::new(shard(nth).open_archive(&spec(0, 1)).unwrap())], end)
-        });
-        assert_eq!(resumed, unbroken);
-    }
-}
-
-// Known issue: trimmed-backup-starts-over.
-#[test]
-#[should_panic(expected = "the base starts over")]
-fn it_goes_on_though_the_donor_has_trimmed_again() {
-    let folder = tempfile::tempdir().unwrap();
-    let shard = |nth| Location::Folder(folder.path().into()).shard(nth);
-    write_backup(folder.path(), 1, 9);
-    let donor = shard(0).open_archive(&spec(0, 1)).unwrap();
-    let trim = |at| Arc::make_mut(&mut crate::lock(&donor.live).saved).forgotten.through = at;
-    trim(Position(8_040));
-    pull_part(&donor, &shard(1), |chunks| chunks / 2).unwrap();
-    trim(Position(9_040));
-    let writer = ShardWriter::open(&shard(1), &spec(0, 1)).unwrap();
-    let rest = donor.backup_after(writer.saved().position, writer.base_part()).unwrap();
-    let continuation = writer.continuation(&rest.unwrap().next_chunk().unwrap()).unwrap();
-    assert!(continuation == Continuation::Checked, "the base starts over");
 }
 
 /// A backup whose folds have these marks, and no writes.

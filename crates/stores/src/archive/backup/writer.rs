@@ -1,16 +1,25 @@
 //! One shard of a backup, opened to be extended.
 
-use std::collections::BTreeMap;
+use std::sync::Arc;
 
-use meridian_model::{FoldNumber, LogPoint, Position};
+use meridian_model::{FoldNumber, LogPoint, Position, Timeline};
 use meridian_protocol::records::Watermark;
 
 use super::Location;
 use crate::archive::Archive;
-use crate::archive::transfer::{ChunkBody, base_part};
+use crate::archive::object::ObjectMeta;
+use crate::archive::transfer::ChunkBody;
 use crate::{Chunk, Result, Store, StoreSpec, lock};
 
 pub struct ShardWriter(Archive);
+
+/// A position that a log must have, if a shard is of its history.
+#[derive(Clone, Copy)]
+pub struct Landmark {
+    pub position: Position,
+    /// Unknown for a write that was saved only on a later one. A log that has lost it has skipped it.
+    pub timeline: Option<Timeline>,
+}
 
 /// What a donor's first chunk says of the writes that the shard already has.
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -21,7 +30,7 @@ pub enum Continuation {
     Unchecked,
     /// The donor has forgotten those that come next, and would replace them all.
     Broken,
-    /// They are only part of a base, which the donor's replaces.
+    /// They are only part of a base, which a donor of release 0.2.0 replaces.
     OtherBase,
 }
 
@@ -42,44 +51,69 @@ impl ShardWriter {
         lock(&self.0.live).saved.forgotten.through
     }
 
-    /// Tells a donor which base it has the start of, if a run ended inside one.
-    pub fn base_part(&self) -> Option<u64> {
-        let saved = lock(&self.0.live).saved.clone();
-        base_part(&saved, saved.mark.position)
+    /// Whether a run ended inside a base.
+    pub fn is_inside_base(&self) -> bool {
+        lock(&self.0.live).saved.is_inside_base()
     }
 
-    /// Its last write on each timeline that it names, in order, and then its end. A log that has the
+    /// The last write that it saved on each timeline, in order, and then its end. A log that has the
     /// end has them all, unless the shard mixes two branches.
-    pub fn points(&self) -> Vec<LogPoint> {
+    pub fn landmarks(&self) -> Vec<Landmark> {
         let saved = lock(&self.0.live).saved.clone();
-        let writes = saved.objects.iter().filter(|it| it.saved.0.destination().is_none());
-        let writes = writes.map(|it| it.saved.0.hash.at(it.last_position));
-        let writes = writes.filter(|it| it.position > it.timeline.floor());
-        let lasts = BTreeMap::from_iter(writes.map(|it| (it.timeline.floor(), it)));
-        // An undated timeline has no floor, to tell its writes from those of the one before.
-        let dated = lasts.range(Position(1)..).map(|(_, point)| *point);
-        dated.chain([saved.mark.destination().unwrap_or(saved.mark.point())]).collect()
+        let runs =
+            saved.objects.chunk_by(|a, b| a.saved.0.hash.timeline == b.saved.0.hash.timeline);
+        let lasts = runs.filter_map(<[_]>::last).filter(|it| !it.is_imported());
+        let last_write = |object: &Arc<ObjectMeta>| {
+            let (mark, position) = (object.saved.0, object.last_position);
+            // An undated timeline has no floor, to tell its writes from those of the one before.
+            let is_its_own = (Position(1)..position).contains(&mark.hash.timeline.floor());
+            let is_known = is_its_own && mark.destination().is_none();
+            Landmark { position, timeline: is_known.then_some(mark.hash.timeline) }
+        };
+        let LogPoint { position, timeline } =
+            saved.mark.destination().unwrap_or(saved.mark.point());
+        let end = Landmark { position, timeline: Some(timeline) };
+        // The start of a base lacks what the writes through that base's end have replaced.
+        let base_end = Landmark { position: saved.forgotten.through, timeline: None };
+        let base_end = saved.is_inside_base().then_some(base_end);
+        lasts.map(last_write).chain([end]).chain(base_end).collect()
     }
 
     pub fn continuation(&self, first: &Chunk) -> Result<Continuation> {
-        let has_checksum = !lock(&self.0.live).saved.forgotten.is_uncounted;
+        let is_counted = !lock(&self.0.live).saved.forgotten.is_uncounted;
+        let has_checksum = is_counted && !self.is_inside_base();
         Ok(match ChunkBody::unpack(first)? {
             ChunkBody::Begin(Some((Position::ZERO, _))) => Continuation::Checked,
             ChunkBody::Begin(Some((_, Some(_)))) if has_checksum => Continuation::Checked,
             ChunkBody::Begin(Some(_)) => Continuation::Unchecked,
-            _ if self.base_part().is_some() => Continuation::OtherBase,
+            _ if self.is_inside_base() => Continuation::OtherBase,
             _ => Continuation::Broken,
         })
     }
 
     /// Takes the next chunk of a donor's checkpoint.
     pub fn take(&self, chunk: &Chunk) -> Result<()> {
-        self.0.restore(chunk)?;
+        if chunk.number > 0 {
+            return self.0.restore(chunk);
+        }
+        // Copies trim at different positions, so their bases begin with different rows.
+        let replaced_checksum = match ChunkBody::unpack(chunk)? {
+            ChunkBody::Begin(Some((after, theirs))) if self.is_inside_base() => {
+                self.0.restore(&ChunkBody::Begin(Some((after, None))).pack(0))?;
+                Some(theirs)
+            }
+            _ => self.0.restore(chunk).map(|()| None)?,
+        };
+        let mut writer = lock(&self.0.writer);
+        let incoming = writer.incoming.as_mut().expect("a first chunk begins a restore");
+        (incoming.is_incremental, incoming.keeps_base_part) = (true, true);
+        let catalog = &mut incoming.catalog;
         // A cluster that is put back uses folds' numbers again, even if it has lost no write.
-        if let Some(incoming) = lock(&self.0.writer).incoming.as_mut().filter(|_| chunk.number == 0)
-        {
-            incoming.catalog.mark.fold = FoldNumber::ZERO;
-            (incoming.is_incremental, incoming.keeps_base_part) = (true, true);
+        catalog.mark.fold = FoldNumber::ZERO;
+        if let Some(theirs) = replaced_checksum {
+            let lacking = theirs.unwrap_or_default() - catalog.checksum();
+            catalog.forgotten.writes += lacking;
+            catalog.forgotten.is_uncounted = theirs.is_none();
         }
         Ok(())
     }

@@ -439,3 +439,59 @@ fn a_sibling_that_crashes_while_it_is_seeded_never_serves_part_of_a_base() {
         assert!(saved == Position::ZERO || saved >= floor(&*twins.trimmed));
     }
 }
+
+/// Gives the backup's shard in `folder` a donor's chunks, until it `has_enough`.
+#[cfg(feature = "s3")]
+fn back_up(
+    donor: &dyn Store,
+    folder: &std::path::Path,
+    has_enough: impl Fn(Position) -> bool,
+) -> Arc<dyn Store> {
+    use crate::backup::{Continuation, Location, ShardWriter};
+
+    let spec = common::spec(StoreKind::Archive, Tuning::tiny());
+    let shard = ShardWriter::open(&Location::Folder(folder.into()), &spec).unwrap();
+    let (kept, is_inside_base) = (shard.saved().position, shard.is_inside_base());
+    let mut checkpoint = donor.backup_after(kept, is_inside_base).unwrap().unwrap();
+    let mut chunk = checkpoint.next_chunk().unwrap();
+    let expected = if is_inside_base { Continuation::Unchecked } else { Continuation::Checked };
+    assert!(shard.continuation(&chunk).unwrap() == expected);
+    loop {
+        shard.take(&chunk).unwrap();
+        assert!(shard.saved().position >= kept, "the base starts over");
+        if chunk.last || has_enough(shard.saved().position) {
+            drop(shard);
+            return crate::open(&spec, Medium::Folder(folder)).unwrap();
+        }
+        chunk = checkpoint.next_chunk().unwrap();
+    }
+}
+
+#[test]
+#[cfg(feature = "s3")]
+fn a_first_backup_goes_on_from_the_middle_of_a_base_wherever_its_next_donor_has_trimmed() {
+    for seed in 0..4 {
+        // They have one history, and have trimmed ever more of it.
+        let donor = |trimmed_for| {
+            let mut twins = Twins::new(seed);
+            twins.run(trimmed_for);
+            twins.run_with(None, 40 - trimmed_for);
+            twins
+        };
+        let (first, donors) = (donor(30), [0, 20, 30, 40].map(donor));
+        let floors = donors.each_ref().map(|it| floor(&*it.trimmed));
+        assert!(floors.is_sorted_by(|a, b| a < b));
+        for (mut next, next_floor) in donors.into_iter().zip(floors) {
+            let folder = tempfile::tempdir().unwrap();
+            let part = back_up(&*first.trimmed, folder.path(), |it| it > Position::ZERO);
+            assert!(part.saved().position < floors[2]);
+            drop(part);
+            for _ in ["the rest", "a later run, which compares checksums"] {
+                let backup = back_up(&*next.trimmed, folder.path(), |_| false);
+                assert_eq!(floor(&*backup), next_floor.max(floors[2]));
+                assert_agrees_from_its_floor(&*backup, &*next.whole);
+                next.advance();
+            }
+        }
+    }
+}
