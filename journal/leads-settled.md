@@ -140,3 +140,10 @@ Only those that could lose data or give a wrong answer. "By reading" means that 
 | `import` refuses a title or a comment that has a row's cells, above a table of text. | Ruled out, by reading. | Such a line has the form of a row, so the file has two readings, and the message names `--header-line`. See `row_above`, in `crates/transfer/src/import/csv/header.rs`. |
 | `import` refuses a table that is partitioned by its key, a cell of two lines among spare columns, and the names `cp932` and `latin-1`. | Left as they are. | Each is refused before anything is written. `--quotes enclose` settles the second, and the standard names are `shift_jis` and `latin1`. Keys from folders' names would be a new feature. |
 | A copy in PostgreSQL that is seeded under too much load never leaves its spool. | Reproduced on the replica alone, and open. | [overloaded-seeding-keeps-sql-closed](bugs/overloaded-seeding-keeps-sql-closed.md) |
+| Two backups of a trimmed archive restored other histories than their cluster had. | Reproduced, and no bug. Reads were equal, and so was every change that both had. One backup had kept what its cluster had since deleted. In the other only one shard had trimmed, and a restore begins every shard at the furthest trim, with `forgotten`. All before that had passed the retention. | `shards_that_have_trimmed_unevenly_restore_every_change_after_the_later_trim`, in `crates/stores/src/archive/backup/tests.rs` |
+| A gateway that restarts beside a hub that has missed the restore runs a resend. | Reproduced, and fixed. | [restarted-gateway-misses-the-restore](bugs/restarted-gateway-misses-the-restore.md) |
+| The log's points miss a write that was saved after an election. | Reproduced, and fixed. | [late-saved-write-hides-a-join](bugs/late-saved-write-hides-a-join.md) |
+| One passing error drops a backup's `is_verified`. | Reproduced, and fixed. | [passing-error-unverifies-a-backup](bugs/passing-error-unverifies-a-backup.md) |
+| `restore` succeeds with no warning while copies of the archive are down. | Reproduced, and fixed. | [restore-omits-silent-copies](bugs/restore-omits-silent-copies.md) |
+| An archive that loses its donor before one whole object never stops seeding. | Reproduced, and fixed. | [emptied-archive-never-stops-seeding](bugs/emptied-archive-never-stops-seeding.md) |
+| A hub's progress or checkpoint lacks the doubtful times. | Reproduced for progress, and fixed for both. | [progress-lacks-doubtful-times](bugs/progress-lacks-doubtful-times.md) |

@@ -28,7 +28,7 @@ This build notes in `backup.json` that a backup is not such a one, and 0.2.0 dro
 |---|---|
 | Refuse every backup of 0.2.0 that spans timelines, until a cluster's checksums confirm it. | It was built, and taken back. It refused most sound backups, the recorded one too, just when their cluster was gone. A flag that everybody must pass protects nobody. |
 | Allow positions on the first timeline. | An interrupted run may have given only some shards the lost writes. |
-| Let the log's points verify it. | They miss a write that was saved only after a later election, and say nothing of [lost shards](resumed-backup-drops-a-shard.md). |
+| Let the log's points verify it. | They say nothing of [lost shards](resumed-backup-drops-a-shard.md). |
 
 ## Test
 `a_check_finds_that_a_shard_with_no_checksum_was_extended_from_another_branch`, in `crates/stores/src/archive/backup/tests.rs`, joins two branches as 0.2.0 did. `testing/interop/test_old_backups.py` has the commands, and a sound backup that needs no word.
