@@ -19,13 +19,14 @@ BARE = pytest.param(
 )
 
 
-@pytest.mark.parametrize("change", ["restart", "drop", "restore", BARE])
+@pytest.mark.parametrize("change", ["restart", "drop", "restore", "restore a schema", BARE])
 def test_only_tables_that_have_been_replaced_are_unpublished(tmp_path: Path, change: str) -> None:
     with ExitStack() as stack:
         source, copy = publisher_and_subscriber(stack)
         cluster, programs = Small(tmp_path, stack, source.url).found().grow(), postgres_programs()
         source.at(write(cluster))
-        subscribe(source, copy, "TABLE meridian.versions, meridian.shards")
+        published = "TABLE meridian.versions, meridian.shards"
+        subscribe(source, copy, "TABLES IN SCHEMA meridian" if "schema" in change else published)
         eventually("it follows", lambda: write(cluster) and copy.query(COUNT) == (1,))
         for node in cluster.sql:
             node.kill()
@@ -33,8 +34,9 @@ def test_only_tables_that_have_been_replaced_are_unpublished(tmp_path: Path, cha
             assert source.query("DROP TABLE meridian.shards CASCADE") == ()
         elif change != "restart":
             dump = subprocess.check_output([programs / "pg_dump", "-Fc", source.url])
-            restore = [programs / "pg_restore", "--clean", "-1", "-n", "meridian"]
-            restore += [] if change == "restore" else ["--no-comments"]
+            assert source.query("DROP SCHEMA meridian CASCADE; CREATE SCHEMA meridian") == ()
+            restore = [programs / "pg_restore", "-1", "-n", "meridian"]
+            restore += ["--no-comments"] if "comments" in change else []
             subprocess.run([*restore, "-d", source.url], input=dump, check=True)
         for node in cluster.sql:
             node.start()

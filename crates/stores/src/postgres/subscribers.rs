@@ -18,6 +18,17 @@ const UNPUBLISH: &str = "DO $$ DECLARE one record; BEGIN
         END LOOP;
     END $$";
 
+/// A restore may publish the schema, too, only after its rows. One that has other tables is left alone.
+const UNPUBLISH_SCHEMA: &str = "DO $$ DECLARE one record; BEGIN
+        FOR one IN SELECT pubname, pnnspid::regnamespace AS member FROM pg_publication AS p
+            JOIN pg_publication_namespace ON pnpubid = p.oid
+            WHERE ARRAY(SELECT oid::regclass FROM pg_class WHERE relnamespace = pnnspid
+                AND relkind IN ('r', 'p') ORDER BY relname) = '{shards, versions}'::regclass[]
+        LOOP
+            EXECUTE format('ALTER PUBLICATION %I DROP TABLES IN SCHEMA %s', one.pubname, one.member);
+        END LOOP;
+    END $$";
+
 /// The comment on `shards.boot` names the tables' OIDs, so a dump brings back those of its own.
 /// Only their owner can keep it true.
 const INSPECT: &str = "SELECT coalesce(said LIKE 'A fencing token for %', false) AS is_restored,
@@ -32,12 +43,15 @@ pub(super) fn cut_off_if_replaced(
     conn: &mut PgConnection,
     (had_shards, had_versions): (bool, bool),
 ) -> Result<()> {
-    let mut is_replaced = had_shards != had_versions;
+    let mut is_restored = false;
     if let Some(row) = conn.row(INSPECT, &[])? {
-        is_replaced |= column::<bool>(&row, "is_restored")?;
+        is_restored = column(&row, "is_restored")?;
         conn.run(column(&row, "correction")?)?;
     }
-    if is_replaced {
+    if is_restored {
+        conn.run(UNPUBLISH_SCHEMA)?;
+    }
+    if is_restored || had_shards != had_versions {
         conn.run(UNPUBLISH)?;
     }
     // A subscriber that is sent the new `versions` must lose the rows of the old one.
