@@ -10,7 +10,7 @@ use meridian_model::*;
 use meridian_protocol::CorrelationId;
 use meridian_protocol::records::*;
 use meridian_protocol::turns::TurnSignal::{self, Enter, Full, Release};
-use meridian_protocol::turns::{TurnClaim, TurnRequest, WaitQueueId};
+use meridian_protocol::turns::{TurnClaim, TurnRequest, TurnUse, WaitQueueId};
 
 #[path = "turns/chains.rs"]
 mod chains;
@@ -296,4 +296,33 @@ fn a_hot_field_is_found_among_any_number_of_others_and_then_forgotten() {
         regions.hot_fields();
     }
     assert_eq!((regions.hot_fields(), regions.turns[0].hottest()), (vec![], &[][..]));
+}
+
+/// Two callers take turns of 5 ms for 3 s. Each turn may also beat a reader that takes none.
+fn commits_in_turn(has_reader: bool) -> usize {
+    let (mut regions, mut commits) = (TurnsHarness::with_queue(&[2, 5]), 0);
+    let wait_queue = WaitQueueId::of(&slot(HOT));
+    let claim = TurnClaim { wait_queue, turn: TurnUse::None, timeout_ms: 4_000 };
+    for _ in 0..600 {
+        regions.wait(5);
+        for caller in regions.released() {
+            let read = regions.head;
+            regions.take_turn(caller);
+            commits += 1;
+            regions.log(caller, HOT, read, Some(claim), None);
+            if has_reader {
+                regions.log(99, HOT, read, None, None);
+            }
+        }
+    }
+    commits
+}
+
+// Known issue: readers-stall-a-hot-attribute.
+#[test]
+#[should_panic(expected = "the gaps took far more than half")]
+fn gaps_for_readers_leave_quick_writers_about_half_of_their_commits() {
+    let (alone, beside) = (commits_in_turn(false), commits_in_turn(true));
+    assert_eq!(alone, 600);
+    assert!(5 * beside >= 2 * alone, "the gaps took far more than half: {beside} of {alone}");
 }

@@ -1,7 +1,5 @@
 //! Pipelined readers share their region's turn. Callers 2, 5, 8 and 11 are in one region.
 
-use meridian_protocol::turns::TurnUse;
-
 use super::*;
 
 impl TurnsHarness {
