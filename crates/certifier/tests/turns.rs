@@ -318,9 +318,7 @@ fn commits_in_turn(has_reader: bool) -> usize {
     commits
 }
 
-// Known issue: readers-stall-a-hot-attribute.
 #[test]
-#[should_panic(expected = "the gaps took far more than half")]
 fn gaps_for_readers_leave_quick_writers_about_half_of_their_commits() {
     let (alone, beside) = (commits_in_turn(false), commits_in_turn(true));
     assert_eq!(alone, 600);

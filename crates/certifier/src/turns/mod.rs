@@ -450,7 +450,7 @@ impl TurnScheduler {
         }
         for id in lost_on.iter().filter(|_| is_starving) {
             let entry = self.fields.get_mut(id).expect("it was just found");
-            if let Some(length) = entry.rest.begin(at.now, self.round_trip) {
+            if let Some(length) = entry.rest.begin_rest(at.now, self.round_trip) {
                 entry.queue.rest_until(at.now + length);
             }
         }

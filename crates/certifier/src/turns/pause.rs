@@ -22,6 +22,10 @@ const PAUSED_ATTEMPTS: u32 = 3;
 /// Regions may be near, and their machines busy.
 const SHORTEST_PAUSE: Duration = Duration::from_millis(300);
 
+fn length(round_trip: Duration) -> Duration {
+    (PAUSED_ATTEMPTS * (round_trip + ATTEMPT)).clamp(SHORTEST_PAUSE, LONGEST_PAUSE)
+}
+
 #[derive(Debug, Default)]
 pub(super) struct WritePause {
     /// The rejections so far, and the last one's position and time.
@@ -50,12 +54,16 @@ impl WritePause {
 
     /// Returns its length. One is never extended: writers go together, so that each waits only once.
     pub(super) fn begin(&mut self, now: Instant, round_trip: Duration) -> Option<Duration> {
-        let length =
-            (PAUSED_ATTEMPTS * (round_trip + ATTEMPT)).clamp(SHORTEST_PAUSE, LONGEST_PAUSE);
+        let length = length(round_trip);
         (now >= self.until).then(|| {
             *self = Self { until: now + length, ..Self::default() };
             length
         })
+    }
+
+    /// The same for turns, which cannot go together. So they first run for as long as they last rested.
+    pub(super) fn begin_rest(&mut self, now: Instant, round_trip: Duration) -> Option<Duration> {
+        (now >= self.until + length(round_trip)).then(|| self.begin(now, round_trip))?
     }
 
     /// Returns whether it cuts one short.
