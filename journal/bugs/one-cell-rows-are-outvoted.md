@@ -13,4 +13,4 @@ Only those after the last row are left out, and only if no other delimiter would
 `testing/interop/test_misread_files.py`, `test_rows_of_one_cell_are_not_outvoted`.
 
 ## Cost
-None.
+A footer whose lines have another delimiter, and outnumber the table's rows, refuses the file. They have the form of such rows.

@@ -159,7 +159,9 @@ def test_rows_above_the_header_are_refused(load: Importer, text: str) -> None:
     assert "may be a row" in load.said
 
 
-@pytest.mark.parametrize("kg", ["NA", "#N/A", "null", "-", "007", "<5", "12 kg", "void", "light"])
+@pytest.mark.parametrize(
+    "kg", ["NA", "#N/A", "#NAME?", "null", "-", "007", "<5", "12 kg", "void", "light"]
+)
 def test_so_is_one_above_a_gap_with_a_stand_in_for_its_number(load: Importer, kg: str) -> None:
     assert load(f"a,{kg},\n\nid,kg,note\nz,3,x\ny,light,\n", "--null=void") == {}
     assert "line 1 may be a row" in load.said
@@ -183,7 +185,9 @@ def test_a_spreadsheets_title_needs_no_option(load: Importer) -> None:
         assert load(f"{title}\nid,kg,note\na,1,\n") == {"a": {"kg": 1}}
 
 
-@pytest.mark.parametrize("title", ["Depot,Oslo,", "# by tool, v2,", "Depot: Oslo,Week: 12,"])
+@pytest.mark.parametrize(
+    "title", ["Depot,Oslo,", "Sorted by,Name,", "# by tool, v2,", "Depot: Oslo,Week: 12,"]
+)
 def test_nor_does_one_that_is_set_apart_and_unlike_a_row(load: Importer, title: str) -> None:
     assert load(f"{title}\n,,\nid,kg,note\na,1,\n") == {"a": {"kg": 1}}
 

@@ -116,9 +116,9 @@ fn unpadded(text: &str) -> Parsed<&str> {
 /// A field that is given by itself. With an operator in it, it would name one that is absent.
 fn lone_field(text: &str) -> Parsed<&str> {
     let (entity, attribute) = text.rsplit_once('.').unwrap_or(("", text));
-    // A key in base64 ends with such signs.
-    let has_operator =
-        [entity.trim_end_matches('='), attribute].iter().any(|it| it.contains(['=', '<', '>']));
+    // A key in base64 ends with such signs, and has no dot.
+    let key = if entity.contains('.') { entity } else { entity.trim_end_matches('=') };
+    let has_operator = [key, attribute].iter().any(|it| it.contains(['=', '<', '>']));
     if has_operator && !text.contains('"') {
         return Err(format!(
             "{text} has an operator, but only a name will do here; if it is one, give it as {text:?}"
@@ -437,7 +437,7 @@ mod tests {
 
     #[test]
     fn a_value_is_refused_where_only_a_name_is_taken() {
-        for name in ["e.holder=null", "e.kg>=1.5", "e.n != 1", "e.holder="] {
+        for name in ["e.holder=null", "e.kg>=1.5", "e.n != 1", "e.holder=", "e.kg=.5"] {
             assert!(read(&format!("{name}@7")).is_err(), "{name}");
             assert!(copy(&format!("a.n={name}")).is_err() && remove(name).is_err(), "{name}");
         }

@@ -20,8 +20,8 @@ const DELIMITERS: [u8; 4] = *b",;\t|";
 const SAMPLE_BYTES: u64 = 2 << 20;
 const SAMPLE_RECORDS: usize = 100;
 /// What people and programs write in place of a number, in lower case and with only its letters.
-const PLACEHOLDERS: &str = "na nan nat nd ns null nil none missing unknown tbd tba x inf infinity \
-                            error value ref div num name";
+const PLACEHOLDERS: &str =
+    "na nan nat nd ns null nil none missing unknown tbd tba x inf infinity error";
 
 pub(super) struct Header {
     pub dialect: Dialect,
@@ -344,12 +344,14 @@ impl Candidate<'_> {
 
 /// Whether a cell is like `3`, `007`, `<5`, `12 kg`, `-` or `N/A`, and not like a name or a date.
 fn may_stand_for_a_number(cell: &str) -> bool {
+    let is_formula_error = cell.starts_with('#') && cell.ends_with(['!', '?']);
     let cell = cell.trim_start_matches(|it: char| !it.is_alphanumeric());
     let unit = cell.trim_start_matches(|it: char| it.is_ascii_digit() || ".,' ".contains(it));
     let is_date = cell.split('.').count() == 3 && cell.split('.').nth(1).map(str::len) < Some(3);
     let is_amount = unit.len() < cell.len() && !unit.contains(char::is_numeric) && !is_date;
     let letters = cell.replace(|it: char| !it.is_alphabetic(), "").to_lowercase();
     cell.is_empty()
+        || is_formula_error
         || is_amount
         || !types::is_text(cell)
         || PLACEHOLDERS.split(' ').any(|it| it == letters)
