@@ -344,7 +344,11 @@ pub(super) fn copy(text: &str) -> Parsed<WriteIntent> {
 
 pub(super) fn remove(text: &str) -> Parsed<WriteIntent> {
     let has_value = text.split_once('.').is_some_and(|it| it.1.contains(['=', '<', '>']));
-    in_brackets(text).or(has_value.then_some(text)).map(lone_field).transpose()?;
+    if let Some(field) = in_brackets(text).or(has_value.then_some(text)) {
+        // Advice to quote it must keep the brackets, or it would remove another entity.
+        lone_field(field)
+            .map_err(|why| why.replace(&format!("{field:?}"), &format!("{text:?}")))?;
+    }
     // Keys often have dots, as addresses do.
     if text.contains('.') && !text.contains('"') && in_brackets(text).is_none() {
         crate::output::note(format_args!(
@@ -442,6 +446,7 @@ mod tests {
             assert!(copy(&format!("a.n={name}")).is_err() && remove(name).is_err(), "{name}");
         }
         assert!(read("kg=1.5@7").is_err());
+        assert!(remove("[day=1.p]").unwrap_err().ends_with(r#""[day=1.p]""#));
         assert!(read(r#""day=1.n"@7"#).is_ok() && remove("day=1").is_ok());
     }
 
