@@ -11,7 +11,7 @@ use meridian_steward::{Agent, AgentEffect, Impasse, NodeMessage, NodeReport, Rol
 use tokio::task::spawn_blocking;
 use tokio::time::{sleep, timeout_at};
 
-use crate::admin::Admin;
+use crate::admin::{Admin, probes};
 use crate::folder::NodeFolder;
 use crate::inbox::InboxItem;
 use crate::lock;
@@ -36,6 +36,9 @@ pub(crate) async fn run(supervisor: &mut Supervisor, repair_after: Duration) -> 
             _ => None,
         }));
         let now = clock.now();
+        if now >= agent.wake_at() {
+            probes::ping_stores(&admin);
+        }
         // A hub's node hears from every other, which must not cost its roles a turn each time.
         let is_polled = messages.iter().any(|(_, it)| matches!(it, NodeMessage::Poll { .. }));
         if is_polled || now >= agent.wake_at() {

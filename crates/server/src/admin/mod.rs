@@ -3,7 +3,7 @@
 
 pub mod backups;
 mod configuration;
-mod probes;
+pub(crate) mod probes;
 mod single_flight;
 pub(crate) mod status_log;
 

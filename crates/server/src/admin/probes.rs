@@ -7,8 +7,9 @@ use std::sync::atomic::Ordering;
 use std::time::Duration;
 
 use axum::http::StatusCode;
-use meridian_model::Peer;
 use meridian_model::cluster::RoleName;
+use meridian_model::{Cluster, Peer};
+use meridian_steward::NodeMessage;
 
 use super::Admin;
 use crate::status::RoleStatus;
@@ -48,17 +49,44 @@ pub(super) async fn serving(admin: &Admin) -> ProbeAnswer {
 /// that is not alone goes on serving if it has stores to read from.
 fn isolation(admin: &Admin) -> Option<&'static str> {
     let (cluster, me) = (admin.cluster(), admin.index);
-    let is_heard = |it: &usize| *it == me || admin.transport.local.silence_of(*it) < ISOLATED_AFTER;
-    let heard = Vec::from_iter(cluster.nodes_in(cluster.region_of(me)).filter(is_heard));
-    let mut roles = heard.iter().flat_map(|node| &cluster.nodes()[*node].roles);
-    if 2 * roles.clone().filter(|it| **it == RoleName::Hub).count() > cluster.lanes().len() {
+    let heard = heard_within(admin, &cluster, ISOLATED_AFTER);
+    if have_most_hubs(&cluster, &heard) {
         None
     } else if heard == [me] {
         Some("this node hears no other of its region\n")
     } else {
-        let has_stores = roles.any(|it| matches!(it, RoleName::Store(..)));
+        let has_stores = heard.iter().any(|node| has_a_store(&cluster, *node));
         (!has_stores).then_some("this node hears no store of its region, and too few of its hubs\n")
     }
+}
+
+/// An idle gateway hears from no store. So while it may come to depend on those, it sends their nodes a
+/// message that changes nothing, for the transport's receipt. Call it at least once a second.
+pub(crate) fn ping_stores(admin: &Admin) {
+    let (cluster, me) = (admin.cluster(), admin.index);
+    if cluster.nodes()[me].roles.contains(&RoleName::Gateway)
+        && !have_most_hubs(&cluster, &heard_within(admin, &cluster, ISOLATED_AFTER / 2))
+    {
+        let others = cluster.nodes_in(cluster.region_of(me)).filter(|node| *node != me);
+        for node in others.filter(|node| has_a_store(&cluster, *node)) {
+            admin.transport.tell(node, NodeMessage::Has(cluster.version()));
+        }
+    }
+}
+
+/// The nodes of its region, itself included.
+fn heard_within(admin: &Admin, cluster: &Cluster, span: Duration) -> Vec<usize> {
+    let is_heard = |it: &usize| *it == admin.index || admin.transport.local.silence_of(*it) < span;
+    cluster.nodes_in(cluster.region_of(admin.index)).filter(is_heard).collect()
+}
+
+fn have_most_hubs(cluster: &Cluster, nodes: &[usize]) -> bool {
+    let hubs = nodes.iter().filter(|node| cluster.nodes()[**node].roles.contains(&RoleName::Hub));
+    2 * hubs.count() > cluster.lanes().len()
+}
+
+fn has_a_store(cluster: &Cluster, node: usize) -> bool {
+    cluster.nodes()[node].roles.iter().any(|it| matches!(it, RoleName::Store(..)))
 }
 
 /// It fails if the node itself has something to `wait` for.
