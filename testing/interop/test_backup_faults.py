@@ -4,6 +4,7 @@
 
 import json
 import os
+import re
 import shutil
 import signal
 import threading
@@ -243,6 +244,8 @@ def test_nor_while_one_gateway_does(tmp_path: Path) -> None:
         new.run("init", "--found")
         spare.kill()
         words = "restore", "--from", tmp_path / "backup", "--cluster", new.file
-        assert "the gateway on spare" in refusal(*words)
+        said = refusal(*words)
+        assert "the gateway on spare" in said
         spare.start()
         assert "error" not in meridian(*words)
+        assert "error" not in meridian(*words, "--at", re.findall("`--at ([0-9]+)`", said)[0])

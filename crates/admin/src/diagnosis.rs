@@ -350,7 +350,8 @@ impl Cause {
             ),
             Self::Leaderless => remedy(
                 "No leader is known on {who}",
-                "An election takes a moment. If this lasts, start the group's other replicas.",
+                "An election takes a moment. If this lasts, start any of the group's other replicas \
+                 that are down, or repair the network to them.",
                 "a-group-has-no-leader",
             ),
             Self::UndecidedTransactions => remedy(
@@ -445,6 +446,11 @@ mod tests {
         let headlines: Vec<_> = found.iter().map(|it| (it.headline.as_str(), it.count)).collect();
         let cut = "west is cut off from the other regions";
         assert_eq!(headlines, [(cut, 2), ("Behind the log on east-1", 1)]);
+    }
+
+    #[test]
+    fn replicas_that_run_and_know_of_no_leader_may_be_cut_off() {
+        assert!(findings(&[(Leaderless, 0)])[0].advice.contains("repair the network"));
     }
 
     #[test]

@@ -79,7 +79,7 @@ pub async fn restore(
         }
     };
     until_built(cluster, restore, stage, progress).await?;
-    until_every_gateway_knows(cluster).await?;
+    until_every_gateway_knows(cluster, restore).await?;
     until_most_hubs_know(cluster, restore).await?;
     ensure!(
         earlier.is_none() || !has_writes_after(cluster, restore.at).await?,
@@ -142,7 +142,7 @@ async fn until_built(
 }
 
 /// A gateway that takes the log for empty would run a resend from before the restore as a new request.
-async fn until_every_gateway_knows(cluster: &Arc<Cluster>) -> Result<()> {
+async fn until_every_gateway_knows(cluster: &Arc<Cluster>, restore: Restore) -> Result<()> {
     for peer in cluster.regions().flat_map(|region| cluster.gateways(region)) {
         let node = cluster.host(peer).map_or("", |node| &cluster.nodes()[node].name);
         let knows = |polled: &ClusterStatus| {
@@ -153,8 +153,9 @@ async fn until_every_gateway_knows(cluster: &Arc<Cluster>) -> Result<()> {
             format!(
                 "the data is restored, but {} has not heard of that at the gateway on {node}, which \
                  would run old requests again. Send it no writes until it is back, or has been \
-                 removed, and then run this again",
-                cluster.region_name(peer.region())
+                 removed, and then run this again with `--at {}`",
+                cluster.region_name(peer.region()),
+                restore.history.through
             )
         })?;
     }
@@ -174,8 +175,10 @@ async fn until_most_hubs_know(cluster: &Arc<Cluster>, restore: Restore) -> Resul
         wait_for(cluster, OPEN_TIMEOUT, most_know).await.with_context(|| {
             format!(
                 "the data is restored, but most hubs of {} have not heard of that, so it could run old \
-                 requests again. Send it no writes until they are back, and then run this again",
-                cluster.region_name(region)
+                 requests again. Send it no writes until they are back, and then run this again \
+                 with `--at {}`",
+                cluster.region_name(region),
+                restore.history.through
             )
         })?;
     }

@@ -48,7 +48,7 @@ impl Trouble {
 
     /// Whether a store that starts empty passes through it in the ordinary way.
     pub fn is_part_of_filling(self) -> bool {
-        matches!(self, Self::Stuck | Self::Unconfirmed) || self >= Self::NoDonor
+        self == Self::Unconfirmed || self >= Self::NoDonor
     }
 
     fn words(self) -> (&'static str, &'static str) {
