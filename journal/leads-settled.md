@@ -147,3 +147,9 @@ Only those that could lose data or give a wrong answer. "By reading" means that 
 | `restore` succeeds with no warning while copies of the archive are down. | Reproduced, and fixed. | [restore-omits-silent-copies](bugs/restore-omits-silent-copies.md) |
 | An archive that loses its donor before one whole object never stops seeding. | Reproduced, and fixed. | [emptied-archive-never-stops-seeding](bugs/emptied-archive-never-stops-seeding.md) |
 | A hub's progress or checkpoint lacks the doubtful times. | Reproduced for progress, and fixed for both. | [progress-lacks-doubtful-times](bugs/progress-lacks-doubtful-times.md) |
+| A node that adopts the log's configuration straight after a lost one goes on running the lost set's store. | Reproduced, and fixed. | [lost-set-runs-on](bugs/lost-set-runs-on.md) |
+| A stripe replica that moved in a lost branch is deleted. | Reproduced, and fixed in part. | [put-back-deletes-a-moved-replica](bugs/put-back-deletes-a-moved-replica.md) |
+| A lost set's archive on S3 stops its node at the next reshard. | Ruled out: it was fixed with the folders. | `test_the_archive_of_a_set_that_the_log_has_lost_is_kept_and_stops_no_later_reshard`, in `testing/interop/test_s3.py` |
+| `status` leaves out a stuck copy of a set that is being built. | Reproduced, and fixed. | [stuck-new-shard-is-not-named](bugs/stuck-new-shard-is-not-named.md) |
+| `status` advises starting replicas that run, and `restore`'s error omits its position. | Reproduced, and fixed. | [advice-omits-what-is-needed](bugs/advice-omits-what-is-needed.md) |
+| A hub copies the log's whole history for each status. | Ruled out, by reading. | It is 16 bytes for each of the merger's leaders that took a write, and 32 for each retired generation: 480 KB after 10,000 of each. The node's agent asks at most 4 times a second, or 20 during a change; each probe, scrape or `status` asks once more. |

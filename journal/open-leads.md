@@ -3,11 +3,9 @@
 Independent tests of the fixes left these. Each comes from reading the code, unless it says that it was seen.
 
 ## These could lose data or give a wrong answer
-- A node that adopts the log's configuration straight after a lost one, where both give it the same new shard of different sets, goes on running the lost set's store until that is reopened.
+- A node that starts with a lost configuration runs a lost set's store until it hears of the log's, which takes about a second. If that store had saved nothing of the lost branch, and the log has given its number to a set that serves, it may answer for the wrong shape meanwhile.
 
 ## These could stop progress
 - After three of about eight mended cuts, with TLS and relays that drop bytes, `status` called links broken or slow for 23 to over 40 s. Calls were answered, and the relays are not ruled out.
 - Verdicts once waited 5 s while 0.2.0 was being upgraded beside a killed node.
 - On starved cores, one region's stripes reached terms 42 and 50 with no node killed.
-
-## From the first reports on 0.2.0

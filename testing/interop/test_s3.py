@@ -8,6 +8,7 @@ import signal
 import subprocess
 import threading
 import time
+from pathlib import Path
 
 import httpx
 import pytest
@@ -23,7 +24,7 @@ from harness import (
     repeating,
     settled,
 )
-from servers import Proxy, certified
+from servers import S3, Proxy, certified
 
 
 @pytest.fixture
@@ -347,3 +348,27 @@ def test_a_distant_archive_reads_in_parallel_and_outlives_an_object_in_cold_stor
             cold.clear()
             assert history(client, "ancient") == acked[:1]
             assert not node.logged("trying again")
+
+
+def test_the_archive_of_a_set_that_the_log_has_lost_is_kept_and_stops_no_later_reshard(
+    s3: S3, url: str, own: str, tmp_path: Path
+) -> None:
+    with Cluster.alone(tmp_path, "--archive", url, env=s3.env) as node:
+        before, *_ = save_an_import(node, s3, own)
+        shutil.copytree(node.dir, tmp_path / "backup")
+        founding = {key: s3.get(key) for key in s3.list(own)}
+        node.start().run("reshard", "--archive", "2")
+        node.kill()
+        # Only the new shards' objects are not put back.
+        shutil.rmtree(node.dir)
+        (tmp_path / "backup").rename(node.dir)
+        for key, body in founding.items():
+            s3.put(key, body)
+        lasting = (key for key in s3.list(own) if key.endswith((".stamp", ".parquet")))
+        lost = {key: s3.get(key) for key in lasting if "/archive-0/" not in key}
+        assert len([key for key in lost if key.endswith(".stamp")]) == 2
+
+        node.start().run("reshard", "--archive", "3")
+        assert history(node.client(), "shipment/1") == before != []
+        assert len(node.logged("that the log has lost")) == 2
+        assert {key: s3.get(key) for key in lost} == lost

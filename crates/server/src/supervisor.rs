@@ -12,7 +12,7 @@ use meridian_model::{Cluster, LogPoint, Peer};
 use meridian_protocol::Input;
 use meridian_steward::Impasse;
 use meridian_storage::space::{SpaceLevel, is_full};
-use meridian_storage::volume::open_file_limit;
+use meridian_storage::volume::{FileSystem, open_file_limit};
 use meridian_stores::Recipes;
 use meridian_stores::postgres::PgShard;
 use tokio::net::TcpListener;
@@ -24,6 +24,7 @@ use crate::admin::Admin;
 use crate::client_port::ClientPort;
 use crate::folder::NodeFolder;
 use crate::folder::configuration::Leftovers;
+use crate::folder::disputes::keep_as_lost;
 use crate::host::{NodeClock, RoleHost, Throttle};
 use crate::inbox::InboxItem;
 use crate::metrics::Metrics;
@@ -72,6 +73,8 @@ pub(crate) struct Supervisor {
     running: BTreeMap<Peer, JoinHandle<()>>,
     /// Roles that have been retired, and still have their folders open. With when they were retired.
     closing: Vec<(Peer, JoinHandle<()>, Instant)>,
+    /// Those of the retired replicas whose folders are to be set aside.
+    lost: Vec<Peer>,
     /// Replicas that are not started, since the node began without its configuration and with another
     /// lane's folder.
     held_back: BTreeSet<Peer>,
@@ -107,6 +110,7 @@ impl Supervisor {
             log_pool: Arc::new(resources.log_pool()),
             running: BTreeMap::new(),
             closing: Vec::new(),
+            lost: Vec::new(),
             held_back,
             clients: ClientPort::new(clients, console, cores)?,
         };
@@ -138,14 +142,20 @@ impl Supervisor {
         let resources = resources(&cluster, admin.index, self.cores, &folder);
         let before = admin.transport.configure(Arc::clone(&cluster), resources.queues().inbox);
         let after = admin.layout();
+        let goes_on = |role: &Peer| {
+            let inboxes = before.inboxes.get(role).zip(after.inboxes.get(role));
+            inboxes.is_some_and(|(old, new)| Arc::ptr_eq(old, new))
+        };
         for (role, inbox) in &before.inboxes {
-            if after.inboxes.contains_key(role) {
+            if goes_on(role) {
                 inbox.put(InboxItem::Input(Input::Configured(Arc::clone(&cluster))));
             } else {
                 inbox.retire();
             }
         }
-        let retired = self.running.extract_if(.., |role, _| !after.inboxes.contains_key(role));
+        let is_lost = |role: &&Peer| is_of_a_lost_branch(**role, index, &before.cluster, &cluster);
+        self.lost.extend(self.running.keys().filter(is_lost));
+        let retired = self.running.extract_if(.., |role, _| !goes_on(role));
         let now = Instant::now();
         for (role, mut task) in Vec::from_iter(retired) {
             match timeout_at(now + CLOSING_PATIENCE, &mut task).await {
@@ -184,6 +194,7 @@ impl Supervisor {
             self.is_saved = false;
             return self.make_room_to_close().await;
         }
+        self.set_lost_replicas_aside().await?;
         self.delete_other_lanes().await?;
         self.delete_spools().await?;
         let (cluster, folder) = (self.admin.cluster(), Arc::clone(&self.folder));
@@ -217,6 +228,21 @@ impl Supervisor {
             folder.leftovers(&cluster, index, &closing)
         };
         self.note_leftovers(spawn_blocking(make_room).await?);
+        Ok(())
+    }
+
+    async fn set_lost_replicas_aside(&mut self) -> Result<()> {
+        for role in std::mem::take(&mut self.lost) {
+            let dir = self.folder.of(role);
+            match spawn_blocking(move || keep_as_lost(&FileSystem, &dir)).await? {
+                Ok(aside) => tracing::warn!(
+                    "{role} may hold what the log has lost; it is left in {}, for an operator to \
+                     delete",
+                    aside.display()
+                ),
+                Err(error) => tracing::warn!("cannot set the old folder of {role} aside: {error}"),
+            }
+        }
         Ok(())
     }
 
@@ -355,6 +381,15 @@ impl Supervisor {
         transport.dial_ahead();
         self.clients.serve(&self.admin, resources.queues())
     }
+}
+
+/// Whether it is a replica that `node` had by changes which `after` is known to lack, and will not be given
+/// back. Nothing compares a replica's folder with the log, and it may have the only copy of acked writes.
+fn is_of_a_lost_branch(role: Peer, node: usize, before: &Cluster, after: &Cluster) -> bool {
+    role.lane().is_some()
+        && !after.version().includes(before.version())
+        && after.host(role) != Some(node)
+        && after.move_of(role).is_none_or(|it| it.from != node)
 }
 
 fn note_stopped(role: Peer, ended: Result<(), JoinError>) -> Result<()> {

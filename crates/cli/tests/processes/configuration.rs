@@ -22,6 +22,8 @@ use crate::harness::{
 };
 
 const EVERYTHING: &str = "gateway hub stripe/0 kv/0 index/0 archive/0 stream/0";
+const LOG: &str = "gateway hub stripe/0";
+const STORES: &str = "kv/0 index/0 archive/0 stream/0";
 
 /// In the oldest edition, since none of this may wait for an upgrade to be finished.
 fn one_region(roles: &[&str]) -> ClusterFile {
@@ -203,8 +205,7 @@ async fn so_does_one_that_has_not_run_since_the_log_was_put_back() {
 
 #[tokio::test]
 async fn the_folder_of_a_set_that_the_log_has_lost_stops_no_later_change() {
-    let log = "gateway hub stripe/0";
-    let mut site = Site::found(&[log, log, log, "kv/0 index/0 archive/0 stream/0"]).await;
+    let mut site = Site::found(&[LOG, LOG, LOG, STORES]).await;
     site.running.clear();
     site.shell("mkdir copies && cp -a n0 n1 n2 n3 copies");
     site.start(0..4);
@@ -216,6 +217,100 @@ async fn the_folder_of_a_set_that_the_log_has_lost_stops_no_later_change() {
     site.until_ready(0..4).await;
     site.command("index add size").await;
     assert!(site.folder(3).join("index-1.lost/manifest").exists());
+}
+
+#[tokio::test]
+async fn a_store_of_a_lost_set_stops_when_the_log_has_given_its_number_to_another() {
+    let mut site = Site::found(&[LOG, LOG, LOG, STORES]).await;
+    let gateway = HttpGateway(site.cluster.nodes()[0].api.clone());
+    gateway.ok("write", json!({"entity": "a", "set": {"size": "large"}})).await;
+    site.running.clear();
+    site.shell("mkdir copies lost && cp -a n0 n1 n2 n3 copies");
+    site.start(0..4);
+    site.until_ready(0..4).await;
+    site.command("index add colour").await;
+    site.running.clear();
+    site.shell("mv n3/index-1 n3/configuration lost && rm -r n0 n1 n2 n3 && mv copies/* .");
+    site.start(0..4);
+    site.until_ready(0..4).await;
+    site.command("index add size").await;
+    site.running.remove(&3);
+    site.shell("rm -r n3/index-1 && mv lost/* n3");
+    site.start([3]);
+    let aside = site.folder(3).join("index-1.lost");
+    eventually("the lost index is set aside", async || fs::metadata(&aside).ok()).await;
+    let search = json!({"where": {"size": "large"}, "latest": true});
+    let answers = async || Some(gateway.call("search", &search).await).filter(|it| it.0 == 200);
+    let (_, found) = eventually("the other is built", answers).await;
+    assert_eq!(found["entities"].as_array().map(Vec::len), Some(1), "{found}");
+}
+
+/// Only n3 has the last write, in a stripe replica that the log has not moved there. It is stopped.
+async fn put_back_to_before_a_replica_moved() -> Site {
+    let mut site = Site::found(&[EVERYTHING, EVERYTHING, EVERYTHING, ""]).await;
+    site.running.clear();
+    site.shell("mkdir copies && cp -a n0 n1 n2 copies");
+    site.start(0..4);
+    site.until_ready(0..4).await;
+    let role = site.cluster.hosted_by(0).find(|it| matches!(it, Peer::Stripe { .. })).unwrap();
+    let queue = |now: &Cluster| {
+        let is_due = now.eventual_host(role) == Some(0);
+        Ok(Vec::from_iter(is_due.then_some(Change::Queue { role, to: 3, is_repair: false })))
+    };
+    let queued = meridian_admin::amend(&site.cluster, queue).await.unwrap();
+    wait_for(&queued.into(), TIMEOUT, |it| it.cluster.moves().is_empty()).await.unwrap();
+    let gateway = HttpGateway(site.cluster.nodes()[1].api.clone());
+    let lost = gateway.ok("write", json!({"entity": "a", "set": {"n": 1}})).await;
+    let lost = Position(lost["position"].as_u64().unwrap());
+    wait_for(&site.cluster, TIMEOUT, |it| it.is_current(3, lost)).await.unwrap();
+    let saved = || meridian_server::saved_configuration(&site.folder(3)).unwrap();
+    let has_ended = async || saved().filter(|it| it.moves().is_empty());
+    eventually("n3 has saved the end of the move", has_ended).await;
+    site.running.clear();
+    site.shell("rm -r n0 n1 n2 && mv copies/* .");
+    site.start(0..3);
+    site.until_ready(0..3).await;
+    site
+}
+
+async fn assert_that_n3_keeps_its_replica(mut site: Site) {
+    site.start([3]);
+    let [folder, aside] = ["stripe-0", "stripe-0.lost"].map(|it| site.folder(3).join(it));
+    eventually("its folder goes", async || (!folder.exists()).then_some(())).await;
+    assert!(aside.exists(), "the last copy of a write has been deleted");
+}
+
+#[tokio::test]
+async fn a_replica_that_only_a_lost_change_moved_is_set_aside() {
+    assert_that_n3_keeps_its_replica(put_back_to_before_a_replica_moved().await).await;
+}
+
+#[tokio::test]
+#[should_panic(expected = "the last copy of a write has been deleted")]
+async fn so_is_one_whose_node_was_down_while_the_log_made_more_changes() {
+    let site = put_back_to_before_a_replica_moved().await;
+    let lost = meridian_server::saved_configuration(&site.folder(3)).unwrap().unwrap().version();
+    for days in 0..=lost.number {
+        site.command(&format!("retention set {}d", days + 1)).await;
+    }
+    for node in 0..3 {
+        let has_them = async || site.configuration(node).await.version().includes(lost);
+        eventually("it has heard of them", async || has_them().await.then_some(())).await;
+    }
+    assert_that_n3_keeps_its_replica(site).await;
+}
+
+#[tokio::test]
+async fn status_names_a_new_shard_that_does_not_open() {
+    let site = Site::found(&[LOG, LOG, LOG, STORES]).await;
+    // Opening it never ends, as on a disk that hangs.
+    site.shell("mkdir n3/index-1 && mkfifo n3/index-1/manifest");
+    let adding = meridian(site.root.path(), "index add colour").stderr(Stdio::null()).spawn();
+    let _adding = RunningCommand(adding.unwrap());
+    let is_named = |it: &ClusterStatus| {
+        it.problems().iter().any(|it| it == "index/1 on n3 is starting or stuck")
+    };
+    wait_for(&site.cluster, TIMEOUT, is_named).await.unwrap();
 }
 
 #[tokio::test]
@@ -310,6 +405,22 @@ async fn a_zone_that_is_cut_off_with_one_hub_and_no_store_is_taken_from_the_bala
         local.undo(cut).await.unwrap();
     }
     until_probe_is(200, 3).await;
+}
+
+#[tokio::test]
+async fn an_idle_gateway_that_reaches_a_store_and_one_hub_is_kept_in_the_balancer() {
+    let log = "hub stripe/0";
+    let mut site = Site::found(&[log, log, log, STORES, "gateway"]).await;
+    let api = site.cluster.nodes()[4].api.clone();
+    let until_probe_is = async |code: u16| {
+        let probe = async || http::request(&api, "/servingz", None, TIMEOUT).await.ok();
+        let what = format!("the probe is answered with {code}");
+        eventually(&what, async || probe().await.filter(|it| it.0 == code)).await;
+    };
+    site.running.retain(|node, _| [2, 4].contains(node));
+    until_probe_is(503).await;
+    site.start([3]);
+    until_probe_is(200).await;
 }
 
 #[tokio::test]

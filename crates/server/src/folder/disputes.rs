@@ -30,7 +30,8 @@ pub(crate) fn note_dispute(volume: &dyn Volume, role: &Path, is_disputed: bool) 
     }
 }
 
-/// Gives the folder of a [lost set](super::stamps::LostSet) a name that nothing deletes, and returns that.
+/// Gives the folder of a [lost set](super::stamps::LostSet) or a lost move a name that nothing deletes, and
+/// returns that.
 pub(crate) fn keep_as_lost(volume: &dyn Volume, role: &Path) -> io::Result<PathBuf> {
     let mut unused = role.with_added_extension("lost");
     while unused.symlink_metadata().is_ok() {

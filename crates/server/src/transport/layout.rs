@@ -8,6 +8,7 @@ use meridian_model::{Cluster, Peer};
 
 use super::date::HeardDates;
 use crate::executors::Executor;
+use crate::folder::stamps::RoleOwner;
 use crate::inbox::{Inbox, Inboxes};
 
 pub(crate) struct NodeLayout {
@@ -21,7 +22,8 @@ pub(crate) struct NodeLayout {
 
 impl NodeLayout {
     /// A role that ran here `before` keeps its inbox and its thread. Other nodes may take it to be
-    /// on another thread, which costs only a wake-up.
+    /// on another thread, which costs only a wake-up. A shard's number that a lost branch of the log
+    /// gave to another set is a new role.
     pub(crate) fn new(
         cluster: Arc<Cluster>,
         me: usize,
@@ -33,6 +35,8 @@ impl NodeLayout {
             HashMap::from_iter(Executor::plan(&cluster).into_iter().filter_map(locate));
         let mut inboxes = Inboxes::new();
         for role in cluster.hosted_by(me) {
+            let before = before
+                .filter(|it| RoleOwner::of(&it.cluster, role) == RoleOwner::of(&cluster, role));
             let kept = before.and_then(|it| it.inboxes.get(&role).zip(it.locate(role)));
             places.extend(kept.map(|(_, place)| (role, place)));
             let inbox = kept.map_or_else(|| Inbox::new(inbox_bytes).into(), |it| Arc::clone(it.0));
