@@ -6,6 +6,6 @@ Independent tests of the fixes left these. Each comes from reading the code, unl
 - A node that starts with a lost configuration runs a lost set's store until it hears of the log's, which takes about a second. If that store had saved nothing of the lost branch, and the log has given its number to a set that serves, it may answer for the wrong shape meanwhile.
 
 ## These could stop progress
-- After three of about eight mended cuts, with TLS and relays that drop bytes, `status` called links broken or slow for 23 to over 40 s. Calls were answered, and the relays are not ruled out.
+- After three of about eight mended cuts, with TLS and relays that drop bytes, `status` called links broken or slow for 23 to over 40 s. Calls were answered. It was seen again in 3 of 18 cuts on a busy machine, for about 10 to 35 s. In the two that were measured no relay had more than 4 KiB unread, so it is no backlog there; their delay was not measured. Mostly, one or two nodes had no good link to any of the returning region's. Once it ended within 3 s of the clients' pausing.
 - Verdicts once waited 5 s while 0.2.0 was being upgraded beside a killed node.
 - On starved cores, one region's stripes reached terms 42 and 50 with no node killed.
