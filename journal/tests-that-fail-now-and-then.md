@@ -85,3 +85,8 @@ So a slower machine could use up the tests' minute, which is another likely caus
 A table's first copy locks the table, and then makes a slot, which waits for every open transaction on the publisher's server. The `ALTER TABLE` was one of those, and was waiting for the lock.
 One of those waits goes through a socket, so PostgreSQL sees no deadlock. With no Meridian at all, a loop of `ALTER TABLE` hung at its second statement in one server, and ran 538 in two.
 The subscriber now has a server of its own, and the assertions are the same.
+
+## A leadership that went to and fro
+
+`the_leader_of_a_sequencer_and_the_merger…` once failed before its fault, with "the sequencer's leadership never came to the merger's leader". Its setup asked the sequencer's leader to step down, up to 30 times.
+But a leader hands over to the fittest of the others, so two hubs can pass it between them for good. The setup now asks the sequencer's leader and the merger's in turn. In 33 runs that took at most three steps. The fault and its bound are the same.

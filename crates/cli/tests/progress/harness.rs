@@ -65,14 +65,18 @@ impl ProgressHarness {
 
     /// Has the merger's leader lead its region's sequencer too, so that more depends on it.
     pub(crate) async fn with_one_hub_leading_both(mut self) -> Self {
-        for _ in 0..RESIGNATIONS {
-            let sequencer = self.leader_beside(self.merger_leader());
-            if sequencer == self.merger_leader() {
+        for nth in 0..RESIGNATIONS {
+            let (merger, sequencer) =
+                (self.merger_leader(), self.leader_beside(self.merger_leader()));
+            if sequencer == merger {
                 return self;
             }
-            send_command(self.cluster(), sequencer, AdminCommand::StepDown).await.unwrap();
+            // A leader hands over to the fittest, so one group alone may never reach the third hub.
+            let hub = if nth % 2 == 0 { sequencer } else { merger };
+            send_command(self.cluster(), hub, AdminCommand::StepDown).await.unwrap();
             let has_moved = |now: &ClusterStatus| {
-                is_settled(now) && now.leader_beside(sequencer) != Some(sequencer)
+                is_settled(now)
+                    && ![now.merger_leader(), now.leader_beside(hub)].contains(&Some(hub))
             };
             self.status = self.local.wait_for(has_moved).await.unwrap();
         }
