@@ -153,3 +153,4 @@ Only those that could lose data or give a wrong answer. "By reading" means that 
 | `status` leaves out a stuck copy of a set that is being built. | Reproduced, and fixed. | [stuck-new-shard-is-not-named](bugs/stuck-new-shard-is-not-named.md) |
 | `status` advises starting replicas that run, and `restore`'s error omits its position. | Reproduced, and fixed. | [advice-omits-what-is-needed](bugs/advice-omits-what-is-needed.md) |
 | A hub copies the log's whole history for each status. | Ruled out, by reading. | It is 16 bytes for each of the merger's leaders that took a write, and 32 for each retired generation: 480 KB after 10,000 of each. The node's agent asks at most 4 times a second, or 20 during a change; each probe, scrape or `status` asks once more. |
+| `--read kg=.5@P` is taken. | Ruled out, by reading. It names the attribute `5` of the key `kg=`, as keys in base64 need. With an entity before it, it is refused. | `lone_field`, in `crates/cli/src/calls/syntax.rs` |

@@ -45,3 +45,6 @@ Second readers found these less strict. None has been put back yet.
 | `a_survivor_that_goes_back_a_release_is_sponsored` | A node that was killed, which still waits. |
 | `a_check_finds_that_a_shard_with_no_checksum…` | A backup that began before the reshard. That case is still expected to fail, under another name. |
 | the audit's upgrade | A timed first roll, onto folders that only the old build has written; and a second upgrade with shards down. |
+| `a_hub_restarts_beside_a_dead_one`, an expected failure | A silent death, and every service but one. No fix could have passed it before. |
+| `a_first_backup_goes_on_from_the_middle_of_a_trimmed_base`, replaced | A donor that sends its whole base again, as one on 0.2.0 does. That was tried once on real processes. |
+| the spool's deletion | A spool that is already left over at a start. It is [a lead](open-leads.md). |

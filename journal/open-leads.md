@@ -4,7 +4,6 @@ Independent tests of the fixes left these. Each comes from reading the code, unl
 
 ## These could lose data or give a wrong answer
 - A node that starts with a lost configuration runs a lost set's store until it hears of the log's, which takes about a second. If that store had saved nothing of the lost branch, and the log has given its number to a set that serves, it may answer for the wrong shape meanwhile.
-- `--read kg=.5@P`, which names no entity, is taken for a key in base64, and checks nothing that was meant.
 - Tables in PostgreSQL that are published again by hand, with no new subscription, may give a subscriber wrong rows. The guide warns of it.
 
 ## These could stop progress
