@@ -198,7 +198,7 @@ Triples are east / central / west, in ms. The least that physics allows a commit
 - [open-leads](open-leads.md): suspected bugs that have not been tried.
 - [leads-settled](leads-settled.md): the verdict on each lead and caveat that was followed.
 - [last-check](last-check.md): the independent check of 0.2.0.
-- [check-of-8719f2d3](check-of-8719f2d3.md): the latest independent check.
+- [check-of-8719f2d3](check-of-8719f2d3.md), and then [check-of-966f095c](check-of-966f095c.md): the latest independent checks.
 - [checks-from-outside](checks-from-outside.md): what each independent check ran and found, up to 953ad49e.
 
 ## Bugs
