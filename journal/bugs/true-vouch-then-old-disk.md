@@ -29,7 +29,7 @@ So a waiver names the group's latest term, and a replica that takes it moves pas
 ## Test
 - [`restoring.rs`](../../crates/cli/tests/processes/restoring.rs): `a_suspended_replica_takes_the_place_only_of_one_that_is_said_to_be_stopped`.
 - [`suspended.rs`](../../crates/replication/tests/replicas/suspended.rs): `a_word_for_their_disks_lets_no_two_commit_without_a_sponsor` and `a_waiver_commits_no_record_that_the_survivors_have_replaced`.
-- [The model](../../crates/replication/tests/model/main.rs): `three_with_a_suspension_that_an_operator_waives`.
+- [The model](../../crates/replication/tests/model/mod.rs): `three_with_a_suspension_that_an_operator_waives`.
 
 The first reproduction needs `vouch` to succeed. Going on after its refusal, it passes: nothing commits. The test on processes checks that too.
 

@@ -7,6 +7,7 @@
 mod audit;
 mod interop;
 mod shell;
+mod test_files;
 mod tests;
 
 use std::path::Path;

@@ -31,7 +31,7 @@ const PURE: &[&str] = &[
     "model",
 ];
 /// The few of their tests that do.
-const IMPURE: &[&str] = &["stores/postgres", "api/secrets"];
+const IMPURE: &[&str] = &["stores/postgres", "api/api"];
 /// Of the rest, those that take more than a few seconds.
 const SLOW: &[&str] = &[
     "sim/planted",
@@ -52,7 +52,7 @@ const SLOW: &[&str] = &[
 const CORES_FOR_EACH: usize = 4;
 /// Nearly every test of these starts nine nodes. With one test for each core, they starve each
 /// other of the cores and the disk.
-const CLUSTERS: &[&str] = &["cli/processes"];
+const CLUSTERS: &[&str] = &["cli/cli"];
 const CORES_FOR_A_CLUSTER: usize = 3;
 
 /// One build serves every check but the simulator's. It includes the `meridian` binary.
@@ -101,7 +101,8 @@ fn build() -> Option<Vec<Program>> {
     let built = cargo.stderr(Stdio::inherit()).output().ok().filter(|it| it.status.success())?;
     let messages = serde_json::Deserializer::from_slice(&built.stdout).into_iter::<Value>();
     let messages: Vec<Value> = messages.collect::<Result<_, _>>().ok()?;
-    Some(messages.iter().filter_map(Program::from_artifact).collect())
+    let programs: Vec<Program> = messages.iter().filter_map(Program::from_artifact).collect();
+    crate::test_files::are_all_linked(programs.iter().map(|it| &*it.path)).then_some(programs)
 }
 
 pub(crate) fn are_built() -> bool {
@@ -112,7 +113,7 @@ pub(crate) fn are_built() -> bool {
 /// while, so no other check may be running.
 pub(crate) fn builds_next_release(to: &Path) -> bool {
     // With any test among the targets, dependencies have the features that they were built with.
-    let build = || cargo("build --workspace --locked --bin meridian --test calls");
+    let build = || cargo("build --workspace --locked --bin meridian --test cli");
     succeeds(build().args(["--features", "meridian-cli/next-release"]))
         && succeeds(Command::new("cp").arg(target().join("debug/meridian")).arg(to))
         && succeeds(&mut build())

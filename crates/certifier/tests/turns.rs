@@ -12,7 +12,6 @@ use meridian_protocol::records::*;
 use meridian_protocol::turns::TurnSignal::{self, Enter, Full, Release};
 use meridian_protocol::turns::{TurnClaim, TurnRequest, TurnUse, WaitQueueId};
 
-#[path = "turns/chains.rs"]
 mod chains;
 
 const HOT: &str = "container/1";

@@ -17,7 +17,6 @@ use rand::rngs::StdRng;
 use rand::{RngExt, SeedableRng};
 use tokio::task::JoinSet;
 
-#[path = "calls/pipelined.rs"]
 mod pipelined;
 
 fn client(cluster: &TestCluster, region: u8) -> Client {

@@ -1,7 +1,5 @@
 //! How far, and how fast, the merger's leader may fold a region that has a backlog.
 
-mod support;
-
 use std::ops::Range;
 use std::time::Duration;
 
@@ -15,6 +13,8 @@ use meridian_protocol::records::{Block, StripeGrowth, StripeLength};
 use meridian_protocol::timing::HEARTBEAT;
 use meridian_protocol::{Readiness, RegionHealth, SendIntervals};
 use meridian_replication::{DiskQueue, Tape};
+
+use crate::support;
 
 const BLOCKS: u64 = 30_000;
 const BLOCKS_PER_S: u64 = 100;

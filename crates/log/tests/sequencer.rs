@@ -1,7 +1,5 @@
 //! What a sequencer's leader puts in its blocks, and in which order.
 
-mod support;
-
 use std::time::Duration;
 
 use meridian_log::{BlockHeader, Sequencer};
@@ -15,6 +13,8 @@ use meridian_protocol::flat::PackedCommand;
 use meridian_protocol::records::{self, Block, Command, Proposal, ReplyTo, StripeLength};
 use meridian_protocol::{CorrelationId, Effect, Message, Seal, StripeReport, Submission};
 use meridian_replication::DiskQueue;
+
+use crate::support;
 
 /// The leader of a group of one.
 struct SequencerHarness {

@@ -1,7 +1,5 @@
 //! What a stripe's leader acks, and when.
 
-mod support;
-
 use std::mem;
 use std::num::NonZeroU32;
 use std::ops::RangeInclusive;
@@ -20,6 +18,8 @@ use meridian_protocol::{
     AdminCommand, CorrelationId, DenialReason, Effect, Message, Seal, WriteAck,
 };
 use meridian_replication::DiskQueue;
+
+use crate::support;
 
 /// The leader of a group of one, which commits a write when its disk syncs.
 struct StripeHarness {

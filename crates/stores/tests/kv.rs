@@ -1,7 +1,5 @@
 //! What the key-value store must do beyond the contract: stay small, stay quick, detect corruption.
 
-mod common;
-#[path = "kv/queues.rs"]
 mod queues;
 
 use std::fs;
@@ -16,7 +14,7 @@ use meridian_model::{
 use meridian_storage::engine::{Engine, MemoryEngine};
 use meridian_stores::{AnswerError, Medium, MemoryDisk, Store, StoreError, Tuning};
 
-use crate::common::{first_entity, get_all};
+use crate::common::{self, first_entity, get_all};
 
 fn open(medium: Medium<'_>) -> Result<Arc<dyn Store>, StoreError> {
     meridian_stores::open(&common::spec(StoreKind::Kv, Tuning::tiny()), medium)

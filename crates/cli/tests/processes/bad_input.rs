@@ -13,7 +13,7 @@ use meridian_server::Hello;
 use rand::RngExt;
 use serde_json::json;
 
-use crate::harness::{
+use super::harness::{
     DemoProcess, FREIGHT, HttpGateway, RunningCommand, TIMEOUT, contents, eventually, meridian,
     run, swap,
 };

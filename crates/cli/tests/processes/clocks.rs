@@ -5,7 +5,7 @@ use std::time::Duration;
 use meridian_admin::ClusterStatus;
 use meridian_protocol::BootId;
 
-use crate::harness::DemoProcess;
+use super::harness::DemoProcess;
 
 async fn boots(demo: &DemoProcess) -> Vec<BootId> {
     let polled = ClusterStatus::take(&demo.cluster).await;
@@ -43,7 +43,7 @@ async fn a_jump_of_the_date_restarts_every_replica_and_small_steps_restart_none(
         (after.len() == before.len() && after.iter().all(|boot| !before.contains(boot)))
             .then_some(())
     };
-    crate::harness::eventually("every replica is a new boot", are_new).await;
+    super::harness::eventually("every replica is a new boot", are_new).await;
     demo.gateway("west-1").commit_something().await;
 }
 

@@ -16,7 +16,7 @@ use rustix::process::Signal;
 use serde_json::{Value, json};
 use tempfile::TempDir;
 
-use crate::harness::{
+use super::harness::{
     DemoProcess, HttpGateway, RunningCommand, TIMEOUT, complete, eventually, free_machine,
     meridian, run,
 };

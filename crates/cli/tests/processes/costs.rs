@@ -5,7 +5,7 @@ use futures_util::future::join_all;
 use serde_json::{Map, Value, json};
 use tempfile::TempDir;
 
-use crate::harness::{FREIGHT, HttpGateway, RunningCommand, eventually};
+use super::harness::{FREIGHT, HttpGateway, RunningCommand, eventually};
 
 /// What a node may gain, at its peak.
 const GAIN_MIB: u64 = 256;

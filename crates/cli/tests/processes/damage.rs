@@ -10,8 +10,8 @@ use meridian_model::Peer;
 use meridian_protocol::status::Status;
 use serde_json::json;
 
-use crate::faults::{BackgroundLoad, others_commit};
-use crate::harness::{DemoProcess, eventually, noise, paths_in};
+use super::faults::{BackgroundLoad, others_commit};
+use super::harness::{DemoProcess, eventually, noise, paths_in};
 
 const ROLES: [&str; 6] = ["hub", "stripe/0", "kv/0", "index/0", "archive/0", "stream/0"];
 

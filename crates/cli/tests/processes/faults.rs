@@ -10,7 +10,7 @@ use meridian_model::StoreKind;
 use rustix::process::Signal;
 use serde_json::{Value, json};
 
-use crate::harness::{DemoProcess, HttpGateway, REGIONS, TIMEOUT, eventually};
+use super::harness::{DemoProcess, HttpGateway, REGIONS, TIMEOUT, eventually};
 
 /// Writes and transactions from every gateway, and the acks that they got.
 pub(crate) struct BackgroundLoad {

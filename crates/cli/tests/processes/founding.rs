@@ -12,7 +12,7 @@ use meridian_model::{Cluster, ClusterId, Edition, Peer, Region};
 use meridian_protocol::{AdminCommand, ReplicaState};
 use serde_json::json;
 
-use crate::harness::{
+use super::harness::{
     HttpGateway, RunningCommand, TIMEOUT, eventually, meridian, read_cluster, run, succeed,
 };
 

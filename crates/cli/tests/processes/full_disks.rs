@@ -14,8 +14,8 @@ use meridian_model::{Cluster, Position, Shard, StoreKind};
 use meridian_protocol::timing::HEARTBEAT;
 use serde_json::{Value, json};
 
-use crate::faults::{BackgroundLoad, others_commit};
-use crate::harness::{DemoProcess, HttpGateway, REGIONS, TIMEOUT, eventually, noise};
+use super::faults::{BackgroundLoad, others_commit};
+use super::harness::{DemoProcess, HttpGateway, REGIONS, TIMEOUT, eventually, noise};
 
 const WEST: [&str; 3] = ["west-1", "west-2", "west-3"];
 
@@ -243,7 +243,7 @@ async fn nodes_that_start_on_full_disks_wait_for_room() {
         load.more_acks(200).await;
         WEST.iter().for_each(|node| drop(demo.fault(&format!("kill {node}"))));
         disks.iter().for_each(SmallDisk::fill);
-        let mut healing = crate::harness::meridian(demo.root.path(), "heal").spawn().unwrap();
+        let mut healing = super::harness::meridian(demo.root.path(), "heal").spawn().unwrap();
         for node in WEST {
             status_says(&demo, &format!("{node} has a full disk")).await;
         }

@@ -6,7 +6,7 @@ use futures_util::future::{join, join_all};
 use meridian_admin::http;
 use serde_json::{Value, json};
 
-use crate::harness::{DemoProcess, HttpGateway, TIMEOUT, eventually};
+use super::harness::{DemoProcess, HttpGateway, TIMEOUT, eventually};
 
 const COUNTER: &str = "counter/\"busy\"";
 const CALLERS: usize = 24;

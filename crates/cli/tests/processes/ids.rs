@@ -4,7 +4,7 @@ use futures_util::future::join_all;
 use rustix::process::Signal;
 use serde_json::{Value, json};
 
-use crate::harness::{DemoProcess, HttpGateway};
+use super::harness::{DemoProcess, HttpGateway};
 
 fn with_id(mut body: Value, client: &str) -> Value {
     body["id"] = json!({"client": client, "sequence": 2, "settled_below": 2});

@@ -12,11 +12,11 @@ use rustix::process::Signal;
 use serde_json::json;
 use tempfile::TempDir;
 
-use crate::faults::BackgroundLoad;
-use crate::harness::{
+use super::faults::BackgroundLoad;
+use super::harness::{
     DemoProcess, HttpGateway, RunningCommand, contents, eventually, meridian, read_cluster, run,
 };
-use crate::operating::get;
+use super::operating::get;
 
 const START: &str = "start --dir data --listen 127.0.0.1:0";
 

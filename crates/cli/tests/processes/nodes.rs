@@ -8,7 +8,7 @@ use rustix::process::Signal;
 use serde_json::{Value, json};
 use tokio::task::JoinHandle;
 
-use crate::harness::{DemoProcess, HttpGateway, read_cluster};
+use super::harness::{DemoProcess, HttpGateway, read_cluster};
 use crate::support::{RunningCommand, TIMEOUT, complete, eventually, free_machine, meridian, run};
 
 /// Makes writes with regional acks, and transactions, until it is checked.

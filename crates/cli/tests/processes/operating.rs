@@ -7,7 +7,7 @@ use meridian_model::{Attributes, Cluster};
 use rustix::process::{Pid, Signal, kill_process};
 use serde_json::{Value, json};
 
-use crate::harness::{
+use super::harness::{
     FREIGHT, HttpGateway, RunningCommand, TIMEOUT, eventually, meridian, read_cluster, run, succeed,
 };
 
@@ -171,7 +171,7 @@ async fn a_cluster_from_init_serves_once_bootstrapped_and_after_its_leader_is_st
 
 #[tokio::test]
 async fn a_role_that_a_change_has_yet_to_start_is_no_reason_to_restart() {
-    let demo = crate::harness::DemoProcess::start();
+    let demo = super::harness::DemoProcess::start();
     let advises_a_restart = |mut polled: ClusterStatus| {
         polled.nodes.iter_mut().flatten().for_each(|node| node.roles.clear());
         let findings = meridian_admin::diagnose(&polled.cluster, polled.symptoms());

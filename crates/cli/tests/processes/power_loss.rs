@@ -6,8 +6,8 @@
 use std::fs;
 use std::path::{Path, PathBuf};
 
-use crate::faults::BackgroundLoad;
-use crate::harness::DemoProcess;
+use super::faults::BackgroundLoad;
+use super::harness::DemoProcess;
 
 struct Disk {
     root: PathBuf,

@@ -21,7 +21,7 @@ async fn of_two_regions_that_race_for_a_slot_exactly_one_gets_it() {
     let (example, _) = example.split_once("```").unwrap();
     assert!(include_str!("readme.rs").contains(example), "the guide and this file differ");
 
-    let demo = crate::harness::DemoProcess::start();
+    let demo = super::harness::DemoProcess::start();
     let [east, west] = ["east-1", "west-1"].map(|name| {
         let cluster = &demo.cluster;
         cluster.url(&cluster.nodes()[cluster.node_named(name).unwrap()])

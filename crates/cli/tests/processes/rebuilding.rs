@@ -3,8 +3,8 @@
 use meridian_admin::{ClusterStatus, wait_for};
 use serde_json::{Value, json};
 
-use crate::faults::{BackgroundLoad, others_commit};
-use crate::harness::{DemoProcess, HttpGateway, TIMEOUT, eventually, run};
+use super::faults::{BackgroundLoad, others_commit};
+use super::harness::{DemoProcess, HttpGateway, TIMEOUT, eventually, run};
 
 /// Brings the region's nodes back with empty disks, and rebuilds it as `status` says to.
 async fn rebuild_west(demo: &DemoProcess) -> Value {

@@ -6,7 +6,7 @@ use meridian_protocol::status::Status;
 use serde_json::json;
 use tempfile::TempDir;
 
-use crate::harness::{HttpGateway, REGIONS, TIMEOUT, eventually};
+use super::harness::{HttpGateway, REGIONS, TIMEOUT, eventually};
 
 struct Fleet {
     local: LocalCluster,

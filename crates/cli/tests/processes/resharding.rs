@@ -5,8 +5,8 @@ use meridian_model::StoreKind;
 use rustix::process::Signal;
 use serde_json::{Value, json};
 
-use crate::harness::{DemoProcess, HttpGateway};
-use crate::nodes::Load;
+use super::harness::{DemoProcess, HttpGateway};
+use super::nodes::Load;
 use crate::support::{RunningCommand, complete, eventually, run, succeed};
 
 /// The hits of a first page, and of all that follow it.

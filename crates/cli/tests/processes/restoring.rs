@@ -9,7 +9,7 @@ use meridian_protocol::{ForkCheck, ReplicaState};
 use rustix::process::Signal;
 use serde_json::json;
 
-use crate::harness::{DemoProcess, RunningCommand, TIMEOUT, eventually, meridian, run};
+use super::harness::{DemoProcess, RunningCommand, TIMEOUT, eventually, meridian, run};
 
 fn start(demo: &DemoProcess, node: &str, flag: &str) -> RunningCommand {
     let arguments = format!("start --cluster cluster.toml --node {node} --dir {node} {flag}");

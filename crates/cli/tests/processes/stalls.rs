@@ -5,7 +5,7 @@ use meridian_admin::http;
 use meridian_protocol::timing::PROBE_INTERVAL;
 use serde_json::Value;
 
-use crate::harness::{DemoProcess, TIMEOUT, eventually};
+use super::harness::{DemoProcess, TIMEOUT, eventually};
 
 #[tokio::test]
 async fn an_idle_region_that_could_decide_nothing_is_not_called_healthy() {

@@ -8,8 +8,8 @@ use meridian_harness::upgrade_request;
 use rustix::process::{Pid, Signal, kill_process};
 use serde_json::json;
 
-use crate::harness::{HttpGateway, RunningCommand, eventually};
-use crate::operating::get;
+use super::harness::{HttpGateway, RunningCommand, eventually};
+use super::operating::get;
 
 /// Sends a transaction, and returns whether its answer keeps the connection open.
 fn transact(connection: &mut BufReader<TcpStream>, address: &str) -> bool {

@@ -5,7 +5,7 @@ use std::time::Duration;
 use futures_util::future::join_all;
 use serde_json::json;
 
-use crate::harness::{DemoProcess, HttpGateway, REGIONS, swap};
+use super::harness::{DemoProcess, HttpGateway, REGIONS, swap};
 
 /// Longer than the 10 s that a certifier remembers. `MERIDIAN_OLD_READ_S=60` tries a whole minute.
 const OLD_READ_S: u64 = 13;

@@ -10,7 +10,7 @@ use std::process::{Command, Stdio};
 
 use rustix::process::Signal;
 
-use crate::harness::{RunningCommand, contents, eventually, meridian};
+use super::harness::{RunningCommand, contents, eventually, meridian};
 
 const START: &str = "start --dir data --listen 127.0.0.1:0";
 

@@ -6,8 +6,8 @@ use meridian_api::trust::ClientTls;
 use meridian_model::cluster::{NodeConfig, RoleName};
 use tokio::net::TcpStream;
 
+use super::{RunningCommand, SecuredCluster, eventually};
 use crate::support::{complete, free_machine, meridian};
-use crate::{RunningCommand, SecuredCluster, eventually};
 
 /// A command that goes on while the test does, and all that it prints.
 struct Background(RunningCommand, tempfile::NamedTempFile);

@@ -9,7 +9,7 @@ use meridian_model::{Cluster, Credentials};
 use serde_json::{Value, json};
 use tempfile::TempDir;
 
-use crate::{RunningCommand, TIMEOUT, eventually, run};
+use super::{RunningCommand, TIMEOUT, eventually, run};
 
 struct SecuredDemo {
     _process: RunningCommand,

@@ -21,7 +21,7 @@ use meridian_model::{Credentials, Token};
 use tokio::net::TcpStream;
 use tokio::time::timeout;
 
-use crate::{SecuredCluster, TIMEOUT};
+use super::{SecuredCluster, TIMEOUT};
 
 const GRPC_UNAUTHENTICATED: &str = "16";
 const GRPC_DENIED: &str = "7";
@@ -247,7 +247,7 @@ async fn a_token_that_lapses_ends_the_watches_and_sessions_that_it_opened() {
         assert_eq!(whole(stream).await.1.unwrap(), GRPC_UNAUTHENTICATED);
         timeout(TIMEOUT, async { while watch.next().await.is_ok() {} }).await.unwrap();
         let refused = async || client.get("a").await.err();
-        assert!(crate::eventually(why, refused).await.to_string().contains(why));
+        assert!(super::eventually(why, refused).await.to_string().contains(why));
     }
 }
 
@@ -265,7 +265,7 @@ async fn no_other_user_of_the_machine_can_read_a_key_or_a_nodes_data() {
 fn a_node_without_tls_stays_on_loopback_unless_it_is_told() {
     let dir = tempfile::tempdir().unwrap();
     // The address is reserved for documents, so a node that gets as far as binding it fails.
-    let start = |flag| crate::run(dir.path(), &format!("start --listen 192.0.2.1:7400 {flag}")).1;
+    let start = |flag| super::run(dir.path(), &format!("start --listen 192.0.2.1:7400 {flag}")).1;
     assert!(start("").contains("pass --insecure"));
     let insecure = start("--insecure");
     assert!(insecure.contains("cannot listen") && !insecure.contains("--insecure"), "{insecure}");

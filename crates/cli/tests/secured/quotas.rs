@@ -7,7 +7,7 @@ use meridian_admin::{ClusterStatus, wait_for};
 use meridian_model::Credentials;
 use serde_json::{Value, json};
 
-use crate::{SecuredCluster, TIMEOUT, eventually};
+use super::{SecuredCluster, TIMEOUT, eventually};
 
 const CALLS: [&str; 2] = ["/v1/write", "/v1/transact"];
 

@@ -6,7 +6,7 @@ use meridian_model::query::KeyFilter;
 use meridian_model::{Credentials, Outcome, Position, Selection, Transaction};
 use serde_json::{Value, json};
 
-use crate::SecuredCluster;
+use super::SecuredCluster;
 
 const SECRET: &str = "plutonium";
 

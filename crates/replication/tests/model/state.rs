@@ -4,7 +4,7 @@ use std::hash::Hash;
 
 use meridian_protocol::ReplicaState::{self, Empty, Registered, Restored, Unregistered, Vouched};
 
-use crate::vocabulary::Bounds;
+use super::vocabulary::Bounds;
 
 pub(crate) const MAX_REPLICAS: usize = 9;
 /// Its place comes after those of the members.

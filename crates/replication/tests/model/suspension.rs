@@ -2,10 +2,10 @@
 
 use meridian_protocol::ReplicaState::{self, Registered, Unregistered, Vouched};
 
-use crate::state::{GHOST, ModelLog, ModelReplica, ModelState};
-use crate::vocabulary::ModelStep::{self, ProposeReturn, ProposeSuspension, StandIn, Waive};
-use crate::vocabulary::Safeguard::*;
-use crate::world::Rules;
+use super::state::{GHOST, ModelLog, ModelReplica, ModelState};
+use super::vocabulary::ModelStep::{self, ProposeReturn, ProposeSuspension, StandIn, Waive};
+use super::vocabulary::Safeguard::*;
+use super::world::Rules;
 
 const MEMBERS: std::ops::Range<usize> = 0..3;
 

@@ -13,10 +13,10 @@ use meridian_model::{Lane, Peer, Region};
 use meridian_protocol::ReplicaState::{self, Empty, Registered, Restored, Unregistered, Vouched};
 use meridian_replication::VoterSet;
 
-use crate::state::*;
-use crate::vocabulary::ModelStep::*;
-use crate::vocabulary::Safeguard::*;
-use crate::vocabulary::{Bounds, ModelStep, Safeguard, SafetyViolation};
+use super::state::*;
+use super::vocabulary::ModelStep::*;
+use super::vocabulary::Safeguard::*;
+use super::vocabulary::{Bounds, ModelStep, Safeguard, SafetyViolation};
 
 pub(crate) struct Rules {
     pub bounds: Bounds,

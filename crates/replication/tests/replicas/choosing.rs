@@ -8,7 +8,7 @@ use meridian_protocol::timing::HEARTBEAT;
 use meridian_protocol::{Effect, Message, TapeMessage, TapeOffer};
 use meridian_replication::{Follower, TapeSource};
 
-use crate::disk::TAPE;
+use super::disk::TAPE;
 
 const NEAR: Peer = Peer::Hub { region: Region(0), lane: Lane(1) };
 const ORIGIN: Peer = Peer::Hub { region: Region(1), lane: Lane(0) };

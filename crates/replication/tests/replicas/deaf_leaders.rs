@@ -1,6 +1,6 @@
 //! A leader within a region that can send, and receives nothing.
 
-use crate::harness::{ALL, GroupHarness};
+use super::harness::{ALL, GroupHarness};
 
 /// Who leads 400 ms after the links were measured so many times, with pings that take this long.
 fn leader_soon_after(heartbeats: usize, delay: fn(usize, usize) -> Option<u64>) -> Option<usize> {

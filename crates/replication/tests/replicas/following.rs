@@ -10,7 +10,7 @@ use meridian_replication::{Follower, Mirror, Publisher, Tape, TapeSource};
 use rand::{RngExt, SeedableRng};
 use rand_pcg::Pcg32;
 
-use crate::disk::{TAPE, TestDisk, TestImage};
+use super::disk::{TAPE, TestDisk, TestImage};
 
 const STEP: Duration = Duration::from_millis(10);
 const HOLDERS: usize = 3;

@@ -6,8 +6,8 @@ use meridian_protocol::AdminCommand;
 use meridian_protocol::ReplicaState::{Registered, Superseded};
 use raft::eraftpb::MessageType::MsgAppendResponse;
 
-use crate::disk::TestImage;
-use crate::harness::{ALL, GroupHarness};
+use super::disk::TestImage;
+use super::harness::{ALL, GroupHarness};
 
 /// Member 0 was elected while member 2 synced its bootstrap, and is about to propose to register it.
 fn with_a_slow_founder() -> GroupHarness {

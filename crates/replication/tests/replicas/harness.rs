@@ -17,7 +17,7 @@ use protobuf::Message as _;
 use raft::eraftpb::Message as RaftMessage;
 use raft::eraftpb::MessageType::{self, *};
 
-use crate::disk::{TAPE, TestDisk, TestImage};
+use super::disk::{TAPE, TestDisk, TestImage};
 
 const STEP: Duration = Duration::from_millis(10);
 /// Time for several elections.

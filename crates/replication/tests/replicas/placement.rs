@@ -7,7 +7,7 @@ use meridian_protocol::PeerPing;
 use meridian_replication::{FitnessInputs, LinkMonitor};
 use raft::eraftpb::MessageType::{MsgAppend, MsgTimeoutNow};
 
-use crate::harness::{GroupHarness, MERGER, peer};
+use super::harness::{GroupHarness, MERGER, peer};
 
 /// The region that leads after three seconds, and how often leadership moved. A link of `None` is
 /// broken. Only the pings are delayed.

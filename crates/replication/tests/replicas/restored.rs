@@ -6,9 +6,9 @@ use meridian_protocol::ReplicaState::Registered;
 use meridian_protocol::{AdminCommand, BootId, TailDigest, TapeOffer};
 use raft::eraftpb::MessageType::MsgAppend;
 
-use crate::disk::TAPE;
-use crate::harness::{GroupHarness, MERGER, peer};
-use crate::old_disks::led_by_the_first;
+use super::disk::TAPE;
+use super::harness::{GroupHarness, MERGER, peer};
+use super::old_disks::led_by_the_first;
 
 const ALL: &[usize] = &[0, 1, 2, 3, 4, 5, 6, 7, 8];
 const SECOND_AND_THIRD: &[usize] = &[3, 4, 5, 6, 7, 8];

@@ -6,7 +6,7 @@ use meridian_model::{Instant, Peer};
 use meridian_protocol::PeerPing;
 use meridian_replication::{CatchUpPace, FitnessInputs, LinkMonitor};
 
-use crate::harness::{ALL, GroupHarness, peer};
+use super::harness::{ALL, GroupHarness, peer};
 
 const RECORD_BYTES: usize = 16 << 10;
 

@@ -4,7 +4,7 @@ use meridian_model::{Lane, Peer, Region};
 use meridian_replication::{FitnessInputs, LinkMonitor};
 use raft::eraftpb::MessageType;
 
-use crate::harness::{GroupHarness, InFlightMessage, MERGER, peer};
+use super::harness::{GroupHarness, InFlightMessage, MERGER, peer};
 
 #[test]
 fn two_candidates_that_cannot_hear_each_other_do_not_split_the_vote() {

@@ -5,7 +5,7 @@ use std::time::Duration;
 use meridian_protocol::{AdminCommand, ReplicaState};
 use raft::eraftpb::MessageType::*;
 
-use crate::harness::{ALL, GroupHarness, MERGER};
+use super::harness::{ALL, GroupHarness, MERGER};
 
 const FOR_EVER: Duration = Duration::MAX;
 

@@ -3,7 +3,7 @@
 use rand::{RngExt, SeedableRng};
 use rand_pcg::Pcg32;
 
-use crate::harness::{ALL, GroupHarness, MERGER};
+use super::harness::{ALL, GroupHarness, MERGER};
 
 fn stall(rig: &mut GroupHarness, members: &[usize]) {
     members.iter().for_each(|member| rig.replicas[*member].stalls = true);

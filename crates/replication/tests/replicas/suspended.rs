@@ -5,9 +5,9 @@ use meridian_protocol::AdminCommand;
 use meridian_protocol::ReplicaState::{Empty, Superseded, Unregistered};
 use raft::eraftpb::MessageType::MsgAppendResponse;
 
-use crate::disk::TestImage;
-use crate::harness::{ALL, GroupHarness, peer};
-use crate::old_disks::led_by_the_first;
+use super::disk::TestImage;
+use super::harness::{ALL, GroupHarness, peer};
+use super::old_disks::led_by_the_first;
 
 const SURVIVORS: &[usize] = &[0, 1];
 

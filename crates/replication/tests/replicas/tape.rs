@@ -8,7 +8,7 @@ use meridian_protocol::records::{LogHash, Watermark};
 use meridian_replication::{RecordSource, Tape};
 use proptest::prelude::*;
 
-use crate::disk::{TAPE, TestDisk, TestImage};
+use super::disk::{TAPE, TestDisk, TestImage};
 
 #[derive(Clone, Debug)]
 enum TapeAction {

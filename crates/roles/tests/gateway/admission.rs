@@ -12,7 +12,7 @@ use meridian_protocol::{
     AppendResult, CertifierProgress, Message, RegionHealth, RegionMetadata, WriteAck,
 };
 
-use crate::harness::*;
+use super::harness::*;
 
 const FAST_LINK: Usage = Usage { done: u32::MAX, busy: 0, queue: Duration::ZERO };
 

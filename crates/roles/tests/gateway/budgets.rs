@@ -8,7 +8,7 @@ use meridian_model::{Bookmark, ClusterId, Key, Peer, Position, SealedBlock, code
 use meridian_protocol::{CorrelationId, Message, QueryRequest};
 use meridian_roles::gateway::CallId;
 
-use crate::harness::*;
+use super::harness::*;
 
 /// A gateway of three regions with two shards each, whose stores the test plays.
 struct BudgetHarness {

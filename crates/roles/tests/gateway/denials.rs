@@ -5,7 +5,7 @@ use meridian_model::*;
 use meridian_protocol::DenialReason::{IdReused, Malformed, TooOld};
 use meridian_protocol::*;
 
-use crate::harness::*;
+use super::harness::*;
 
 const LEADER: Peer = Peer::Stripe { region: REGION, stripe: Stripe(0), lane: Lane(0) };
 

@@ -9,7 +9,7 @@ use meridian_model::query::EntityState;
 use meridian_model::{Instant, Peer, Shard, StoreKind};
 use meridian_protocol::{Input, Role};
 
-use crate::harness::*;
+use super::harness::*;
 
 /// Time is in ticks of a tenth of a millisecond. The log gains a position at each.
 const MS: u64 = 10;

@@ -6,7 +6,7 @@ use meridian_model::Position;
 use meridian_model::api::{Ack, Call, Code};
 use meridian_protocol::{RegionHealth, RegionMetadata};
 
-use crate::harness::*;
+use super::harness::*;
 
 /// Sends a write that is never answered, while a hub is heard for `heard_ms`. Gives the time at
 /// which the write ended, in ms.

@@ -10,7 +10,7 @@ use meridian_model::*;
 use meridian_protocol::records::Proposal;
 use meridian_protocol::{CertifierProgress, RegionMetadata};
 
-use crate::harness::*;
+use super::harness::*;
 
 /// A gateway whose stores each answer so many queries in 10 ms, in the order that they came.
 struct OverloadHarness {

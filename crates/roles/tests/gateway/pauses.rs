@@ -7,7 +7,7 @@ use meridian_model::{Field, Position, Read, Selection, Transaction, ValueRef};
 use meridian_protocol::Message;
 use meridian_protocol::turns::WHOLE_ENTITY;
 
-use crate::harness::*;
+use super::harness::*;
 
 /// When the call is sent to the log, if the hub announces these pauses of `attribute`, each at
 /// some time and for so long.

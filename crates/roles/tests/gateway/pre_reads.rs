@@ -4,7 +4,7 @@ use meridian_model::query::{EntityState, QueryError};
 use meridian_model::*;
 use meridian_protocol::records::{Command, PreRead};
 
-use crate::harness::*;
+use super::harness::*;
 
 /// The inputs are too large at 7, which the gateway takes for the head. The log is at 9.
 fn proposed_pre_read(answer_at_latest: fn(&Asked) -> Answer) -> Option<PreRead> {

@@ -9,7 +9,7 @@ use meridian_protocol::disk::{RecoveredDisk, TapeId};
 use meridian_protocol::*;
 use meridian_roles::{RoleBudget, StripeReplica};
 
-use crate::harness::*;
+use super::harness::*;
 
 const BOOT: BootId = BootId(1);
 const OLD: u32 = 7;

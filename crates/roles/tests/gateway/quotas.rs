@@ -4,7 +4,7 @@ use meridian_model::api::{Ack, Code};
 use meridian_model::{Lane, Peer, Stripe};
 use meridian_protocol::{AppendResult, DenialReason, Message};
 
-use crate::harness::*;
+use super::harness::*;
 
 /// What the caller is told, if the stripe is led in each of these terms and then denies its write.
 fn told_after(terms: &[u64]) -> Code {

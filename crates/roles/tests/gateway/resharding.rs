@@ -9,7 +9,7 @@ use meridian_model::{Attributes, Cluster, LogTime, Position, StoreKind};
 use meridian_protocol::timing::INDEX_LEASE;
 use meridian_protocol::{Input, Role};
 
-use crate::harness::*;
+use super::harness::*;
 
 /// A gateway of one region, in which one kind of store's only shard, 0, is being replaced by shard 1.
 struct Switch {

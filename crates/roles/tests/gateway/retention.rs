@@ -8,7 +8,7 @@ use meridian_model::query::{KeyFilter, Query, QueryAnswer, QueryBudget, QueryErr
 use meridian_model::*;
 use meridian_protocol::CertifierProgress;
 
-use crate::harness::*;
+use super::harness::*;
 
 const AT: Position = Position(5);
 const GONE: QueryError = QueryError::TooOld { oldest: Position(20), newest: Position(30) };

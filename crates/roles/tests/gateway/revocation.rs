@@ -4,7 +4,7 @@ use meridian_model::api::{Ack, Code, Error};
 use meridian_model::{BlockNumber, Bookmark, ClusterId, Origin, Position, Region, SealedBlock};
 use meridian_protocol::Message;
 
-use crate::harness::*;
+use super::harness::*;
 
 fn revoke(gateway: &mut TestGateway) -> Vec<Option<Code>> {
     gateway.role.revoke(gateway.now, |_| Some(Error::new(Code::Unauthenticated, "revoked")));

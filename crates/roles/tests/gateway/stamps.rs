@@ -11,7 +11,7 @@ use meridian_protocol::{
     Role,
 };
 
-use crate::harness::{
+use super::harness::{
     HUB, REGION, TestGateway, cluster, metadata, point, progress, set, transact, write,
 };
 

@@ -5,7 +5,7 @@ use meridian_model::api::{Ack, Call, Code};
 use meridian_model::*;
 use meridian_protocol::{CertifierProgress, RegionHealth, RegionMetadata};
 
-use crate::harness::*;
+use super::harness::*;
 
 #[test]
 fn a_write_that_waits_for_an_index_can_be_refused_before_the_first_tick() {

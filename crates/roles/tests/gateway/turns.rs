@@ -8,7 +8,7 @@ use meridian_protocol::records::ReplyTo;
 use meridian_protocol::turns::{TurnClaim, TurnRequest, TurnSignal, TurnUse};
 use meridian_protocol::{CertifierProgress, CorrelationId, DenialReason, Message, RelayHop};
 
-use crate::harness::*;
+use super::harness::*;
 
 const HOT: &str = "container/1";
 const REJECTION: Outcome = Outcome::Rejected {

@@ -6,7 +6,7 @@ use meridian_model::api::Ack;
 use meridian_model::*;
 use meridian_protocol::*;
 
-use crate::harness::*;
+use super::harness::*;
 
 const STEP: Duration = Duration::from_millis(100);
 const SECOND: Duration = Duration::from_secs(1);

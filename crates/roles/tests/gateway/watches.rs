@@ -7,7 +7,7 @@ use meridian_model::query::{KeyFilter, Query, QueryAnswer, QueryError};
 use meridian_model::{Key, Position};
 use meridian_protocol::{RegionHealth, RegionMetadata};
 
-use crate::harness::*;
+use super::harness::*;
 
 fn watch(entity: &str, after: u64) -> Call {
     let filter = KeyFilter { entity: Some(entity.into()), ..KeyFilter::default() };

@@ -7,10 +7,10 @@ use meridian_model::{FoldNumber, Position, StoreKind};
 use meridian_stores::{Chunk, SaveUrgency, Store, StoreError, StoreSpec, Tuning};
 use rand::RngExt;
 
-use crate::compare::{ModelComparison, oldest};
-use crate::disk::StoreDisk;
-use crate::model::{ReferenceStore, attributes};
-use crate::traffic::{BUCKETS, RandomFeed};
+use super::compare::{ModelComparison, oldest};
+use super::disk::StoreDisk;
+use super::model::{ReferenceStore, attributes};
+use super::traffic::{BUCKETS, RandomFeed};
 
 pub(crate) struct StoreHarness {
     pub(crate) kind: StoreKind,

@@ -3,9 +3,9 @@
 use meridian_model::StoreKind;
 use meridian_stores::Retention;
 
-use crate::compare::oldest;
-use crate::disk::StoreDisk;
-use crate::harness::StoreHarness;
+use super::compare::oldest;
+use super::disk::StoreDisk;
+use super::harness::StoreHarness;
 
 #[test]
 fn a_held_position_stays_readable_through_a_restart_until_it_is_released() {

@@ -4,8 +4,8 @@ use meridian_model::{Position, StoreKind};
 use meridian_stores::{Store, StoreError};
 use rand::RngExt;
 
-use crate::disk::StoreDisk;
-use crate::harness::StoreHarness;
+use super::disk::StoreDisk;
+use super::harness::StoreHarness;
 
 /// Sends at most this many chunks, and returns whether that was all.
 fn send(donor: &dyn Store, store: &dyn Store, most: usize) -> Result<bool, StoreError> {

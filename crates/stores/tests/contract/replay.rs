@@ -11,14 +11,14 @@ use meridian_stores::{
 };
 use rand::RngExt;
 
-use crate::disk::StoreDisk;
-use crate::harness::{StoreHarness, chunks};
-use crate::traffic::BUCKETS;
+use super::disk::StoreDisk;
+use super::harness::{StoreHarness, chunks};
+use super::traffic::BUCKETS;
 
 macro_rules! contract {
     ($($name:ident: $kind:ident),* $(,)?) => {$(
         mod $name {
-            crate::replay::contract!(@tests $kind:
+            super::replay::contract!(@tests $kind:
                 equals_a_store_that_followed,
                 goes_on_from_what_it_has_applied,
                 resumes_after_a_failure_at_every_step,
@@ -30,7 +30,7 @@ macro_rules! contract {
     (@tests $kind:ident: $($test:ident),*) => {$(
         #[test]
         fn $test() {
-            crate::replay::$test(meridian_model::StoreKind::$kind);
+            super::replay::$test(meridian_model::StoreKind::$kind);
         }
     )*};
 }

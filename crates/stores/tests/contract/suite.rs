@@ -9,15 +9,15 @@ use meridian_protocol::records::Watermark;
 use meridian_stores::{Chunk, QueryMeter, StoreError, Tuning};
 use rand::RngExt;
 
-use crate::compare::{ModelComparison, oldest};
-use crate::disk::StoreDisk;
-use crate::harness::{StoreHarness, chunks};
-use crate::traffic::{BUCKETS, RandomFeed};
+use super::compare::{ModelComparison, oldest};
+use super::disk::StoreDisk;
+use super::harness::{StoreHarness, chunks};
+use super::traffic::{BUCKETS, RandomFeed};
 
 macro_rules! contract {
     ($($name:ident: $kind:ident),* $(,)?) => {$(
         mod $name {
-            crate::suite::contract!(@tests $kind:
+            super::suite::contract!(@tests $kind:
                 answers_at_every_retained_position,
                 an_entity_larger_than_a_page_is_like_any_other,
                 resumes_from_a_real_disk,
@@ -40,7 +40,7 @@ macro_rules! contract {
         #[test]
         $(#[$attribute])?
         fn $test() {
-            crate::suite::$test(meridian_model::StoreKind::$kind);
+            super::suite::$test(meridian_model::StoreKind::$kind);
         }
     )*};
 }

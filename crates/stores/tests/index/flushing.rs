@@ -7,9 +7,9 @@ use std::sync::atomic::AtomicU64;
 use meridian_model::{LogTime, ValueRef, Write};
 use meridian_stores::{EngineStore, Index, SaveUrgency, Store, Tuning};
 
+use super::overtaken::HookedEngine;
+use super::world::{FOLD, page};
 use crate::common;
-use crate::overtaken::HookedEngine;
-use crate::world::{FOLD, page};
 
 const ENTITIES: u32 = 4_000;
 const WRITES_PER_FOLD: u32 = 100;

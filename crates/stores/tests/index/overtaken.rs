@@ -10,8 +10,9 @@ use meridian_storage::engine::{
 };
 use meridian_stores::{EngineStore, Index, Medium, MemoryDisk, StoreError, Tuning};
 
-use crate::world::{FOLD, IndexWorld, digest, spec};
-use crate::{common, tuned};
+use super::tuned;
+use super::world::{FOLD, IndexWorld, digest, spec};
+use crate::common;
 
 type ReadHook = Box<dyn FnOnce() + Send>;
 

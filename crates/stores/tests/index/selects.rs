@@ -12,8 +12,9 @@ use rand::seq::IndexedRandom;
 use rand::{RngExt, SeedableRng};
 use rand_pcg::Pcg64Mcg;
 
-use crate::world::{INDEXED, IndexWorld, ORDERED, ask, digest, ordered_spec};
-use crate::{IndexCopy, common, tuned};
+use super::world::{INDEXED, IndexWorld, ORDERED, ask, digest, ordered_spec};
+use super::{IndexCopy, tuned};
+use crate::common;
 
 /// The world's numbers are all small and whole.
 fn comparable(value: &Value) -> (u8, i64, &[u8]) {

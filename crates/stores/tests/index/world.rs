@@ -14,7 +14,7 @@ use rand::seq::IndexedRandom;
 use rand::{RngExt, SeedableRng};
 use rand_pcg::Pcg64Mcg;
 
-use crate::reference::ReferenceIndex;
+use super::reference::ReferenceIndex;
 
 pub(crate) const FOLD: Duration = Duration::from_millis(100);
 

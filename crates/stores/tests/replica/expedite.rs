@@ -16,8 +16,8 @@ use meridian_protocol::{
 use meridian_replication::{Publisher, RecordSource};
 use meridian_stores::{Medium, MemoryDisk, Recipes, Spool, StoreReplica, StoreSpec, Tuning};
 
+use super::world::{GATEWAY, stripe};
 use crate::common::by_text;
-use crate::world::{GATEWAY, stripe};
 
 const ME: Peer =
     Peer::Store { region: Region(0), kind: StoreKind::Index, shard: Shard(0), copy: 0 };

@@ -4,7 +4,7 @@ use meridian_model::query::{KeyFilter, Query, QueryBudget};
 use meridian_model::{Peer, Position, StoreKind};
 use meridian_protocol::{CorrelationId, Input, Message, QueryRequest};
 
-use crate::world::{GATEWAY, ME, ReplicaWorld, of_kind};
+use super::world::{GATEWAY, ME, ReplicaWorld, of_kind};
 
 const AT: Position = Position(1);
 

@@ -6,7 +6,7 @@ use meridian_protocol::status::Status;
 use meridian_protocol::{AdminCommand, Input, Message, TapeOffer, Trouble};
 use meridian_stores::JobClass;
 
-use crate::world::{ME, NEAR, ReplicaWorld, stripe};
+use super::world::{ME, NEAR, ReplicaWorld, stripe};
 
 fn status(world: &ReplicaWorld) -> Status {
     Status::Store(world.status(ME))

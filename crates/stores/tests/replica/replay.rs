@@ -12,7 +12,7 @@ use meridian_stores::{
     BlobStore, EngineStore, Index, JobClass, Medium, SaveUrgency, Store, StoreError, StoreSpec,
 };
 
-use crate::world::{FAR, ME, NEAR, ReplicaWorld, is_chunk, of_kind};
+use super::world::{FAR, ME, NEAR, ReplicaWorld, is_chunk, of_kind};
 
 fn archive(beside: Peer) -> Peer {
     of_kind(StoreKind::Archive, beside)

@@ -11,8 +11,8 @@ use meridian_protocol::status::StoreActivity;
 use meridian_stores::backup::{Backup, BackupSummary, Location};
 use meridian_stores::{JobClass, Medium, StoreSpec, Tuning};
 
+use super::world::{FAR, ME, ReplicaWorld, of_kind};
 use crate::common;
-use crate::world::{FAR, ME, ReplicaWorld, of_kind};
 
 fn backup_in(folder: &std::path::Path, spec: &StoreSpec) -> Backup {
     let store = meridian_stores::open(spec, Medium::Folder(&folder.join("shard-0"))).unwrap();

@@ -12,8 +12,8 @@ use rand::seq::{IndexedRandom, IteratorRandom};
 use rand::{RngExt, SeedableRng};
 use rand_pcg::Pcg64Mcg;
 
-use crate::get;
-use crate::world::{FAR, ME, NEAR, ReplicaWorld, is_chunk, of_kind, stripe};
+use super::get;
+use super::world::{FAR, ME, NEAR, ReplicaWorld, is_chunk, of_kind, stripe};
 
 /// `ME` starts empty, behind a feed that has been trimmed. A checkpoint is over 100 chunks.
 fn stranded(seed: u64, siblings: &[Peer]) -> ReplicaWorld {

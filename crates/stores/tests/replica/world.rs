@@ -27,7 +27,7 @@ use meridian_stores::{
 use rand::{RngExt, SeedableRng};
 use rand_pcg::Pcg64Mcg;
 
-use crate::sql::SqlStore;
+use super::sql::SqlStore;
 
 pub(crate) const GATEWAY: Peer = Peer::Gateway { region: Region(0), number: 0 };
 

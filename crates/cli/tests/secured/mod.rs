@@ -8,8 +8,6 @@ mod demo;
 mod endpoints;
 mod quotas;
 mod rights;
-#[path = "../support/mod.rs"]
-mod support;
 
 use std::time::SystemTime;
 

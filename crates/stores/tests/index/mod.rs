@@ -1,7 +1,5 @@
 //! The index against its reference model.
 
-#[path = "../common/mod.rs"]
-mod common;
 mod flushing;
 mod overtaken;
 mod reference;
@@ -17,6 +15,8 @@ use meridian_model::{Changes, FoldNumber, Key, KeyScope, LogTime, Position, Valu
 use meridian_stores::{IndexTuning, Medium, MemoryDisk, Store, StoreSpec, Tuning, open};
 use rand::RngExt;
 use world::{IndexWorld, digest, page, spec};
+
+use crate::common;
 
 /// One copy of the shard, on a disk that fails now and then.
 struct IndexCopy {

@@ -1,7 +1,5 @@
 //! The contract suite, on the four stores. `tests/postgres` runs it too, with a `disk` of its own.
 
-#[path = "../common/mod.rs"]
-mod common;
 mod compare;
 mod disk;
 mod harness;

@@ -1,7 +1,5 @@
 //! The role that runs one copy of a shard.
 
-#[path = "../common/mod.rs"]
-mod common;
 mod expedite;
 mod readers;
 mod refill;
@@ -28,7 +26,7 @@ use meridian_protocol::status::StoreActivity;
 use meridian_protocol::{AdminCommand, CorrelationId, Input, Message, TapeMessage};
 use meridian_stores::JobClass;
 
-use crate::common::get_all as get;
+use crate::common::{self, get_all as get};
 use world::{GATEWAY, ME, NEAR, ReplicaWorld, stripe};
 
 /// The `n` that the get with this correlation id found.

@@ -24,7 +24,5 @@ mod resharding;
 mod restoring;
 mod stalls;
 mod stopping;
-#[path = "../support/mod.rs"]
-mod support;
 mod verdicts;
 mod versions;

@@ -1,0 +1,3 @@
+//! This crate's tests are linked as one program. List each new file or folder here.
+
+mod scale;

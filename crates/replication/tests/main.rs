@@ -1,0 +1,6 @@
+//! This crate's tests are linked as one program. List each new file or folder here.
+
+mod dedup;
+mod model;
+mod replicas;
+mod router;

@@ -1,0 +1,5 @@
+//! This crate's tests are linked as one program. List each new file or folder here.
+
+mod editions;
+mod gateway;
+mod readiness;

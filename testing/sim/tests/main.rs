@@ -1,0 +1,14 @@
+//! This crate's tests are linked as one program. List each new file or folder here.
+
+mod contention;
+mod failover;
+mod flood;
+mod grey;
+mod overload;
+mod planted;
+mod reach;
+mod rejoin;
+mod replay;
+mod rivals;
+mod seeds;
+mod stalls;
