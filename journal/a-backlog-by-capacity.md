@@ -13,7 +13,7 @@
 
 ## The rate
 
-It is now a [`Capacity`](../crates/flow/src/capacity.rs), like every other rate, and the old controller is deleted. Only a queue that has stood for three rounds lowers it. A store's queue is that of each shard's best copy.
+It is now a [`Capacity`](../crates/flow/src/capacity/mod.rs), like every other rate, and the old controller is deleted. Only a queue that has stood for three rounds lowers it. A store's queue is that of each shard's best copy.
 
 [Simulated](../testing/sim/tests/rejoin.rs), on two seeds. The tests allow a p99 of 82 ms and 50 s. The last row was chosen on these same seeds.
 

@@ -9,7 +9,7 @@ A depot that has fifty updates in hand paid that fifty times.
   requests, bookmarks, resends and the watchdog would each need a second form. Not built.
 - *Only in the clients,* which can already pipeline. That does nothing for HTTP.
 - **Chosen: at the front door.** It charges for the whole call, makes an ordinary write of each part, and gathers the answers
-  ([`server/front/responder.rs`](../crates/server/src/front/responder.rs)). Nothing behind it has changed, so whatever holds for one write holds for these.
+  ([`server/front/responder.rs`](../crates/server/src/front/bridge/responder.rs)). Nothing behind it has changed, so whatever holds for one write holds for these.
   The checker records them one by one too.
 
 ## Whose id?

@@ -10,7 +10,7 @@ The thread for handshakes ran whichever were ready, oldest first.
 
 ## Fix
 
-Only one handshake from each address is ready at a time ([`handshakes.rs`](../../crates/server/src/front/handshakes.rs)). It holds its turn for one step, and never while it waits for its caller, so a slow one delays nobody.
+Only one handshake from each address is ready at a time ([`handshakes.rs`](../../crates/server/src/front/net/handshakes.rs)). It holds its turn for one step, and never while it waits for its caller, so a slow one delays nobody.
 
 Callers at one address still wait for each other, since before its token nothing tells one from another. See [one-caller-fills-a-plain-node](one-caller-fills-a-plain-node.md).
 

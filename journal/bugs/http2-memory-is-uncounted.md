@@ -14,7 +14,7 @@ A connection was planned at 64 KiB, and nothing was charged for what the library
 
 ## Fix
 
-A node has a budget for that, a 64th of its memory, which holders share as they do the memory for calls ([`streams.rs`](../../crates/server/src/front/streams.rs)).
+A node has a budget for that, a 64th of its memory, which holders share as they do the memory for calls ([`streams.rs`](../../crates/server/src/front/net/streams.rs)).
 
 - Each stream past a connection's first eight is charged until the socket has taken its answer. With no room it is `refused`.
 - A body that is not being read is charged for all that its connection receives meanwhile. With no room it ends as `refused`, once a session has answered the calls that it had begun.

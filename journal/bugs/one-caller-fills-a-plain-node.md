@@ -17,7 +17,7 @@ Those are shared out by holder, and such callers are all one. Three things made 
 
 ## Fix
 
-A full node without tokens [closes idle HTTP connections](../../crates/server/src/front/idle.rs), longest idle first, and newcomers wait in the listen backlog meanwhile. A connection is idle once nothing has come or gone for 250 ms, and nothing waits to be read.
+A full node without tokens [closes idle HTTP connections](../../crates/server/src/front/net/idle.rs), longest idle first, and newcomers wait in the listen backlog meanwhile. A connection is idle once nothing has come or gone for 250 ms, and nothing waits to be read.
 It first answers the calls that it has begun. Those that wait in a queue for heavy calls time out at once: as `refused`, or as `unknown` if they had been sent before.
 
 ## Not fixed

@@ -12,7 +12,7 @@ Our first guess was that a light call's 0.8 s was too short. A longer wait for h
 
 ## Fix
 
-A connection whose last call is withdrawn [keeps its place](../../crates/flow/src/fair_queue.rs) for the next. A queue keeps up to 1,024 places, and only while its tenant has calls in it.
+A connection whose last call is withdrawn [keeps its place](../../crates/flow/src/admit/fair_queue.rs) for the next. A queue keeps up to 1,024 places, and only while its tenant has calls in it.
 A call with neither a session nor an id cannot be recognised, and still starts again.
 
 A kept place goes on gaining while its caller is away, so that many refused connections can each go once ahead of a new light call. We tried keeping only the progress that it had made in the queue.

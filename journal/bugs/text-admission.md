@@ -19,7 +19,7 @@ Expected to fail: `a_region_that_is_cut_off_takes_under_400_texts_a_second`. `a_
 
 ## Why neither is fixed yet
 
-**The huge text** is passed by the flood's small ones until they have had as much of the index as it needs, which is what [the fair queue](../../crates/flow/src/fair_queue.rs) is for.
+**The huge text** is passed by the flood's small ones until they have had as much of the index as it needs, which is what [the fair queue](../../crates/flow/src/admit/fair_queue.rs) is for.
 Ordering by start times would let it in at once. But a second session's huge text would then reach the head while the first one's debt stands, and hold up every small text behind it. A queue for each size avoids both, and is what the one flow control removed.
 
 **The cut's two tests contradict each other.** One allows under 86,000 terms a second. The other, and the limits that 0.2.0 documents, promise about 150,000.

@@ -11,26 +11,19 @@
 //! **A new bottleneck may add a resource, and never a queue or a controller.** The nearest relatives
 //! are FoundationDB's Ratekeeper and the Rate Control Protocol. See `journal/reported-capacity.md`.
 
-mod allocator;
-mod bucket;
+mod admit;
 mod capacity;
-mod fair_queue;
-mod line;
-mod resource;
-mod scheduler;
-mod usage;
-mod wait_queue;
-pub mod work;
+mod share;
 
 use std::time::Duration;
 
-pub use allocator::{Allocator, ByClass, Grant, Rates, ResourceStatus};
-pub use bucket::Bucket;
-pub use capacity::{Capacity, Profile};
-pub use resource::{Class, Resource, Shared};
-pub use scheduler::{Claim, Scheduler};
-pub use usage::{BusyShare, Meter, Usage};
-pub use wait_queue::{Caller, Connection, Refusal};
+pub use admit::bucket::Bucket;
+pub use admit::wait_queue::{Caller, Connection, Refusal};
+pub use admit::{Claim, Scheduler};
+pub use capacity::resource::{Class, Resource, Shared};
+pub use capacity::usage::{BusyShare, Meter, Usage};
+pub use capacity::{Capacity, Profile, work};
+pub use share::{Allocator, ByClass, Grant, Rates, ResourceStatus};
 
 /// How often usage, demand and grants are exchanged.
 pub const ROUND: Duration = Duration::from_millis(100);

@@ -1,0 +1,155 @@
+//! The way back from the gateway to a caller.
+//!
+//! Every call is answered exactly once: a [`Responder`] that is dropped sends an error.
+
+use std::sync::Arc;
+
+use meridian_api::has_effect;
+use meridian_model::Key;
+use meridian_model::api::{Call, CallResponse, Code, Error};
+use tokio::sync::{mpsc, oneshot};
+
+use crate::front::auth::token::VerifiedToken;
+use crate::front::bridge::memory::{CallCharge, MemoryBudget, ResponseCharge};
+use crate::front::bridge::multi_write::MultiWrite;
+use crate::front::net::idle::IdleState;
+use crate::front::wire::errors::CallResult;
+use crate::front::wire::session::outbox::{self, SessionOutbox};
+
+/// What a call is charged on top of its size. It also covers an answer of up to this size.
+pub(crate) const CALL_BYTES: usize = 2 << 10;
+
+/// An answer, with the charge that must be held until it has been sent.
+pub(crate) type ChargedResult = Result<(CallResponse, Option<ResponseCharge>), Error>;
+
+/// Takes answers to a bulk thread, to be sent from there. A batch of them wakes it once.
+pub(crate) type Answers = mpsc::UnboundedSender<(Responder, CallResult)>;
+
+/// Answers one call.
+pub struct Responder {
+    caller: Option<ResponseTarget>,
+    has_effect: bool,
+    token: Option<Arc<VerifiedToken>>,
+    /// `None` for one of many writes, whose whole call is charged instead.
+    _charge: Option<CallCharge>,
+}
+
+pub(crate) enum ResponseTarget {
+    Unary(oneshot::Sender<ChargedResult>, Arc<MemoryBudget>, Option<Arc<IdleState>>),
+    Session {
+        outbox: Arc<SessionOutbox>,
+        tag: u64,
+        /// Set if the session is on a bulk thread.
+        thread: Option<Answers>,
+    },
+    /// The write or run that begins at this index, of many writes in one call.
+    OneOfMany(Arc<MultiWrite>, usize),
+}
+
+impl ResponseTarget {
+    pub(crate) fn answer(self, answer: CallResult) {
+        match self {
+            // A caller that has hung up needs no answer.
+            Self::Unary(sender, memory, _) => {
+                drop(sender.send(answer.and_then(|it| charge_for(&memory, it))))
+            }
+            Self::Session { outbox, tag, .. } => outbox.push(tag, answer),
+            Self::OneOfMany(writes, index) => writes.answer(index, answer),
+        }
+    }
+}
+
+impl Responder {
+    pub(crate) fn new(
+        call: &Call,
+        caller: ResponseTarget,
+        token: Option<Arc<VerifiedToken>>,
+        _charge: Option<CallCharge>,
+    ) -> Self {
+        Self { caller: Some(caller), has_effect: has_effect(call), token, _charge }
+    }
+
+    /// For one of the many writes of this call.
+    pub(crate) fn for_part(&self, write: &Call, caller: ResponseTarget) -> Self {
+        Self::new(write, caller, self.token.clone(), None)
+    }
+
+    /// Whether its caller has hung up.
+    pub fn has_gone(&self) -> bool {
+        match &self.caller {
+            Some(ResponseTarget::Unary(sender, ..)) => sender.is_closed(),
+            Some(ResponseTarget::Session { outbox, .. }) => outbox.is_closed(),
+            Some(ResponseTarget::OneOfMany(writes, _)) => writes.responder().has_gone(),
+            None => true,
+        }
+    }
+
+    /// Whether a full node waits for this answer, to close its connection.
+    pub fn is_evicted(&self) -> bool {
+        match &self.caller {
+            Some(ResponseTarget::Unary(.., idle)) => idle.as_ref().is_some_and(|it| it.is_asked()),
+            Some(ResponseTarget::OneOfMany(writes, _)) => writes.responder().is_evicted(),
+            Some(ResponseTarget::Session { .. }) | None => false,
+        }
+    }
+
+    /// The error for its token, if that has expired or been revoked since the call was admitted.
+    pub fn revocation(&self) -> Option<Error> {
+        self.token.as_ref()?.confirm().err()
+    }
+
+    /// Identifies the call's session among those that are open, if it came in one. A call with many
+    /// writes counts as a session.
+    pub fn session(&self) -> Option<u64> {
+        match self.caller.as_ref()? {
+            ResponseTarget::Session { outbox, .. } => Some(Arc::as_ptr(outbox).addr() as u64),
+            ResponseTarget::OneOfMany(writes, _) => {
+                writes.responder().session().or(Some(Arc::as_ptr(writes).addr() as u64))
+            }
+            ResponseTarget::Unary(..) => None,
+        }
+    }
+
+    /// The holder of the token that the call came with.
+    pub fn holder(&self) -> Option<Key> {
+        self.token.as_ref().map(|token| token.holder().clone())
+    }
+
+    /// Never blocks, and leaves the encoding to the connection's task.
+    pub fn send(mut self, answer: Result<CallResponse, Error>) {
+        // The call's charge covers a small answer while it waits. A larger one must be charged for
+        // now.
+        if let Some(ResponseTarget::Session { thread, .. }) = &mut self.caller
+            && let Some(thread) = thread.take()
+            && answer.as_ref().map_or(0, |it| outbox::weight(&it.reply)) <= CALL_BYTES
+        {
+            drop(thread.send((self, answer)));
+        } else if let Some(caller) = self.caller.take() {
+            caller.answer(match &self.token {
+                Some(token) => answer.and_then(|response| token.release(response)),
+                None => answer,
+            });
+        }
+    }
+}
+
+impl Drop for Responder {
+    fn drop(&mut self) {
+        if let Some(caller) = self.caller.take() {
+            let why = "the gateway stopped before it answered";
+            caller.answer(Err(match self.has_effect {
+                true => Error::new(Code::Unknown, why),
+                false => crate::node::stop::refusal(why),
+            }));
+        }
+    }
+}
+
+fn charge_for(memory: &MemoryBudget, response: CallResponse) -> ChargedResult {
+    let weight = outbox::weight(&response.reply);
+    if weight <= CALL_BYTES {
+        return Ok((response, None));
+    }
+    let charge = memory.response_charge(weight).ok_or_else(|| outbox::no_room(&response.reply))?;
+    Ok((response, Some(charge)))
+}
