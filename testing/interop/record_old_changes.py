@@ -59,6 +59,8 @@ def record_changed(binary: Path, folder: Path) -> None:
         site.until("init", "--found")
         succeed(site, "restore", "--from", f"{source}/backup")
         recorder, numbers = Recorder(site), itertools.count(50)
+        # A restored cluster refuses the ids that its source may have run.
+        recorder.sequences = itertools.count(100_000)
 
         def is_trimmed() -> bool:
             recorder.call("write", 0, **recorder.parcel())

@@ -38,7 +38,7 @@ MAIN += [f"{kind}/{n}" for kind in ["stripe", "kv", "index", "archive", "stream"
 class Small(Cluster):
     """One region. `main` has every role, and each of two more nodes keeps a shard in PostgreSQL."""
 
-    def __init__(self, folder, stack, url, env=None, *, edition=2):
+    def __init__(self, folder, stack, url, env=None, *, edition=3):
         self.dir, self.file, self.stack, self.env = folder, folder / "cluster.toml", stack, env
         self.id, self.nodes, self.edition = random.getrandbits(48), {}, edition
         folder.mkdir(exist_ok=True)
@@ -93,9 +93,9 @@ class Small(Cluster):
         return sum(self.metric(node, "seedings_total"))
 
 
-@pytest.fixture(params=[1, 2], ids="edition-{}".format)
+@pytest.fixture(params=[2, 3], ids="edition-{}".format)
 def small(request):
-    """Makes a `Small`. One that was founded by 0.2.0 writes edition 1 until its upgrade ends."""
+    """Makes a `Small`. One that was founded by 0.3.0 writes edition 2 until its upgrade ends."""
     return partial(Small, edition=request.param)
 
 

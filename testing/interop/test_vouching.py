@@ -43,39 +43,7 @@ def groups(site: Site, node: int) -> list[Json]:
     return [it[key] for it in statuses for key in ("sequencer", "merger", "group") if key in it]
 
 
-def pass_off_as_released(site: Site, node: Json) -> None:
-    """To commands, the node then knows only edition 1, and no waiver, as one of 0.2.0 does."""
-
-    class Front(BaseHTTPRequestHandler):
-        def do_GET(self) -> None:
-            answer = site.http.get(f"http://{node['api']}{self.path}").json()
-            if self.path == "/admin/status":
-                answer["editions"]["newest"] = 1
-            self.answer(200, answer)
-
-        def do_POST(self) -> None:
-            body = json.loads(self.rfile.read(int(self.headers["content-length"])))
-            if "waive" in body["order"]:
-                self.answer(400, "unknown variant `waive`")
-            else:
-                answer = site.http.post(f"http://{node['api']}{self.path}", json=body)
-                self.answer(answer.status_code, answer.json())
-
-        def answer(self, code: int, body: Any) -> None:
-            self.send_response(code)
-            self.end_headers()
-            self.wfile.write(json.dumps(body).encode())
-
-    front = site.enter_context(ThreadingHTTPServer(("127.0.0.1", 0), Front))
-    threading.Thread(target=front.serve_forever).start()
-    site.callback(front.shutdown)
-    text = site.file.read_text().replace(f'"{node["api"]}"', f'"127.0.0.1:{front.server_port}"')
-    site.file = site.folder / "fronted.toml"
-    site.file.write_text(text)
-
-
-@pytest.mark.parametrize("is_released", [False, True])
-def test_a_suspended_node_takes_the_place_of_a_dead_one(tmp_path: Path, is_released: bool) -> None:
+def test_a_suspended_node_takes_the_place_of_a_dead_one(tmp_path: Path) -> None:
     (tmp_path / "cluster.toml").write_text(CLUSTER + "".join(map(NODE.format, [1, 2, 3])))
     with Site(BINARY, tmp_path) as site:
 
@@ -100,8 +68,6 @@ def test_a_suspended_node_takes_the_place_of_a_dead_one(tmp_path: Path, is_relea
         kill(0)
         site.enter_context(Process(site.command(site.nodes[2]), tmp_path / "again.log"))
         eventually("both answer", lambda: count(1, "boot") + count(2, "boot") == 6)
-        if is_released:
-            pass_off_as_released(site, site.nodes[2])
         del site.nodes[0]
 
         def has_leaders() -> bool:

@@ -82,7 +82,7 @@ pub async fn back_up(
     let confirmed = confirmed.await;
     let polled = ClusterStatus::take(&cluster).await;
     let cluster = &polled.cluster;
-    cluster.editions().enforce()?;
+    polled.adopt_editions()?;
     let (log, end) = match &confirmed {
         Ok(end) => (end.log, end.position),
         Err(_) => newest_in_reach(&polled)?,

@@ -14,8 +14,7 @@ use std::time::{Duration, Instant};
 use anyhow::{Context, Result, ensure};
 use futures_util::future::{join_all, try_join};
 use meridian_model::{
-    Cluster, Date, DateSpan, Edition, FormerLog, Peer, Position, Restore, RestoredHistory, Shard,
-    StoreKind,
+    Cluster, Date, DateSpan, FormerLog, Peer, Position, Restore, RestoredHistory, Shard, StoreKind,
 };
 use meridian_protocol::status::{Status, StoreActivity, StoreStatus};
 use meridian_protocol::{AdminCommand, RegionHealth, Trouble};
@@ -60,7 +59,7 @@ pub async fn restore(
 ) -> Result<Restore> {
     let polled = until_open(cluster).await?;
     let (cluster, earlier) = (&polled.cluster, logged(&polled, history)?);
-    cluster.editions().enforce()?;
+    polled.adopt_editions()?;
     let stage = async |shard| stage(cluster, backup, (history, shard), progress).await;
     let restore = match earlier {
         Some(restore) => restore,
@@ -68,11 +67,6 @@ pub async fn restore(
             return Ok(Restore { history, at: Position::ZERO });
         }
         None => {
-            ensure!(
-                cluster.editions().written >= Edition::SECOND,
-                "this cluster writes edition 1, so it would run the old one's requests again. Nothing \
-                 was changed: run `meridian upgrade finish` first"
-            );
             let staged = for_shards(cluster.shards(StoreKind::Archive), &stage);
             let (_, former) = try_join(staged, former_log(backup, history, progress)).await?;
             begin_log(cluster, backup, (history, former), progress).await?

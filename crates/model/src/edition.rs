@@ -25,8 +25,10 @@ impl Edition {
     /// The oldest that this build can write.
     pub const OLDEST: Self = Self(RAISED.len() as u8);
     pub const NEWEST: Self = Self::OLDEST.next();
-    /// The one after release 0.2.0's. Whatever that release cannot read waits until it is written.
+    /// The edition of release 0.3.0. A cluster that still names the first edition writes this one.
     pub const SECOND: Self = Self(2);
+    /// Whatever release 0.3.0 cannot read must wait until this edition is written.
+    pub const THIRD: Self = Self(3);
 
     #[must_use]
     pub const fn next(self) -> Self {

@@ -13,9 +13,13 @@ use crate::{Edition, Editions, StoreKind};
 /// The formats whose versions are one higher in edition 2 than in 1, besides `peer` and `folder`.
 const RAISED_BY_EDITION_2: &[Format] = &[Format::Checkpoints, Format::PageToken];
 
+/// The formats whose versions are one higher in edition 3 than in 2, besides `peer` and `folder`.
+const RAISED_BY_EDITION_3: &[Format] = &[];
+
 /// What each edition after the first has raised.
 pub(crate) const RAISED: &[&[Format]] = &[
     RAISED_BY_EDITION_2,
+    RAISED_BY_EDITION_3,
     #[cfg(feature = "next-release")]
     crate::next_release::RAISED,
 ];
@@ -71,24 +75,24 @@ impl Format {
     const ARCHIVE: Self = Self::Store(StoreKind::Archive);
     const STREAM: Self = Self::Store(StoreKind::Stream);
 
-    /// From the oldest that this build reads, to that of edition 1.
-    const fn name_and_versions(self) -> (&'static str, RangeInclusive<u8>) {
+    /// Its name, the oldest version that this build reads, and its version in edition 1.
+    const fn name_and_versions(self) -> (&'static str, u8, u8) {
         match self {
-            Self::Peer => ("peer", 8..=8),
-            Self::Records => ("records", 6..=7),
-            Self::Checkpoints => ("checkpoints", 7..=8),
-            Self::Log => ("log", 6..=6),
-            Self::Folder => ("folder", 5..=5),
-            Self::Tables => ("tables", 4..=4),
-            Self::Store(StoreKind::Kv) => ("kv", 6..=7),
-            Self::Store(StoreKind::Index) => ("index", 7..=7),
-            Self::Store(StoreKind::Archive) => ("archive", 6..=7),
-            Self::Store(StoreKind::Stream) => ("stream", 6..=7),
-            Self::Postgres => ("postgres", 6..=7),
-            Self::Bookmark => ("bookmark", 6..=6),
-            Self::PageToken => ("page-token", 6..=7),
-            Self::Stamp => ("stamp", 1..=1),
-            Self::Session => ("session", 6..=6),
+            Self::Peer => ("peer", 9, 8),
+            Self::Records => ("records", 6, 7),
+            Self::Checkpoints => ("checkpoints", 7, 8),
+            Self::Log => ("log", 6, 6),
+            Self::Folder => ("folder", 5, 5),
+            Self::Tables => ("tables", 4, 4),
+            Self::Store(StoreKind::Kv) => ("kv", 6, 7),
+            Self::Store(StoreKind::Index) => ("index", 7, 7),
+            Self::Store(StoreKind::Archive) => ("archive", 6, 7),
+            Self::Store(StoreKind::Stream) => ("stream", 6, 7),
+            Self::Postgres => ("postgres", 6, 7),
+            Self::Bookmark => ("bookmark", 6, 6),
+            Self::PageToken => ("page-token", 6, 7),
+            Self::Stamp => ("stamp", 1, 1),
+            Self::Session => ("session", 6, 6),
         }
     }
 
@@ -103,7 +107,7 @@ impl Format {
     }
 
     pub fn readable(self) -> RangeInclusive<u8> {
-        *self.name_and_versions().1.start()..=self.newest()
+        self.name_and_versions().1..=self.newest()
     }
 
     fn newest(self) -> u8 {
@@ -113,7 +117,7 @@ impl Format {
     pub fn version_in(self, edition: Edition) -> u8 {
         let editions = RAISED.iter().take(usize::from(edition.0.saturating_sub(1)));
         let raises = editions.map(|it| u8::from(self.shuts_out_old_builds() || it.contains(&self)));
-        self.name_and_versions().1.end() + raises.sum::<u8>()
+        self.name_and_versions().2 + raises.sum::<u8>()
     }
 
     /// Every edition raises these, as soon as it is required.

@@ -6,7 +6,7 @@ use serde::{Deserialize, Serialize};
 use crate::api::{At, Call, CallResponse, Error, PageToken, Reply};
 use crate::codec::Trailing;
 use crate::query::KeyFilter;
-use crate::{Bookmark, Buckets, Date, Edition, Editions, Format, Key, Name, Position, codec};
+use crate::{Bookmark, Buckets, Date, Format, Key, Name, Position, codec};
 
 #[derive(Debug, Serialize, Deserialize)]
 pub struct ScanCursor {
@@ -70,7 +70,6 @@ impl ScanCursor {
         let (key, state) = entities.last()?;
         let after_attribute =
             state.cells.last().filter(|_| *partial).map(|it| it.attribute.clone());
-        let question = question.filter(|_| Editions::in_force().written >= Edition::SECOND);
         let origin = Trailing(question.map(|it| ScanOrigin::of(it, &response.bookmark, *position)));
         let cursor = Self { at: *position, after: key.clone(), after_attribute, origin };
         Some(PageToken(codec::to_text(Format::PageToken, &cursor)))

@@ -119,8 +119,6 @@ pub enum AdminCommand {
     /// If the log is empty, the merger's leader moves its time up to this date, and its timeline past
     /// this position. A restored history that ends there can then begin it.
     SkipTo(Date, Position),
-    /// The process is about to end, so a replica is to sponsor no other from now on.
-    StopSponsoring,
 }
 
 #[derive(Debug)]

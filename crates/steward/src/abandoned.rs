@@ -8,7 +8,7 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use meridian_model::cluster::RoleName;
-use meridian_model::{Cluster, Edition, Instant, Peer, StoreKind};
+use meridian_model::{Cluster, Instant, Peer, StoreKind};
 
 use crate::{AgentEffect, NodeMessage, NodeReport};
 
@@ -35,7 +35,7 @@ impl WholeArchives {
         if serving.roles().all(is_whole) {
             // Before any newer configuration is adopted.
             effects.splice(..0, abandoned.into_iter().map(AgentEffect::Discard));
-        } else if !abandoned.is_empty() && cluster.editions().written >= Edition::SECOND {
+        } else if !abandoned.is_empty() {
             let has_archive = |node: &usize| cluster.hosted_by(*node).any(|it| serving.has(it));
             let hosts = cluster.nodes_in(cluster.region_of(me)).filter(has_archive);
             let ask = NodeMessage::AskArchives { version: cluster.version(), asked: now };

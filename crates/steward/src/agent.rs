@@ -52,7 +52,7 @@ pub enum NodeMessage {
     Save(Peer, FoldNumber),
     /// Delete this leftover folder, if the configuration is still this one.
     Discard(Version, RoleName),
-    /// From a node that has no room to save this version. From edition 2.
+    /// From a node that has no room to save this version.
     AskArchives {
         version: Version,
         asked: Instant,

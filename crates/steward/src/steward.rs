@@ -6,7 +6,7 @@ use std::fmt;
 use std::time::Duration;
 
 use meridian_model::cluster::{Change, Membership, Move, RoleName, SetStage, Version};
-use meridian_model::{Edition, Instant, Peer, Region, StoreKind};
+use meridian_model::{Instant, Peer, Region, StoreKind};
 use serde::{Deserialize, Serialize};
 
 use crate::moves::{Decision, Situation, StageWatch};
@@ -133,10 +133,7 @@ impl Steward {
             } else if !set.passed.contains(&region) {
                 let is_over = watch.is_over(at, (set, region), orders);
                 changes.extend(is_over.then_some(Change::Pass(first, region)));
-            } else if is_building
-                && at.cluster.editions().written >= Edition::SECOND
-                && lacks_a_shard(at, (set, region))
-            {
+            } else if is_building && lacks_a_shard(at, (set, region)) {
                 changes.push(Change::WithdrawPass(first, region));
             }
             self.sets.insert(key, watch);

@@ -126,34 +126,34 @@ mod tests {
     #[test]
     fn a_command_does_not_take_silent_nodes_to_run_the_old_release() {
         let file = ClusterFile::compact(ClusterId(1), &["east"], 3, 1);
-        let cluster = Cluster::new(ClusterFile { edition: Edition(1), ..file }).unwrap();
-        let old = NodeEditions { newest: Edition(1), in_force: cluster.editions() };
+        let cluster = Cluster::new(ClusterFile { edition: Edition(2), ..file }).unwrap();
+        let old = NodeEditions { newest: Edition(2), in_force: cluster.editions() };
         let upgrade = Upgrade::of(&cluster, |node| (node == 2).then_some(old));
-        assert_eq!(upgrade.next_step_towards(Edition(2)), Silent(vec![0, 1]));
-        assert_eq!(upgrade.next_step_towards(Edition(1)), Done);
+        assert_eq!(upgrade.next_step_towards(Edition(3)), Silent(vec![0, 1]));
+        assert_eq!(upgrade.next_step_towards(Edition(2)), Done);
     }
 
     #[test]
     fn new_formats_are_written_only_once_every_node_has_saved_that_they_are_required() {
         let file = ClusterFile::compact(ClusterId(1), &["east"], 3, 1);
-        let mut cluster = Cluster::new(ClusterFile { edition: Edition(1), ..file }).unwrap();
+        let mut cluster = Cluster::new(ClusterFile { edition: Edition(2), ..file }).unwrap();
         let [require, write] =
-            [Change::RequireEdition, Change::WriteEdition].map(|it| it(Edition(2)));
-        assert_eq!(judge(&cluster, ["111", "111", "down"]), (Finished, Done));
-        assert_eq!(judge(&cluster, ["211", "111", "211"]), (Rolling, Outdated(vec![1])));
-        assert_eq!(judge(&cluster, ["211", "211", "down"]), (Rolling, Silent(vec![2])));
-        assert_eq!(judge(&cluster, ["211"; 3]), (ReadyToFinish, Make(require.clone())));
+            [Change::RequireEdition, Change::WriteEdition].map(|it| it(Edition(3)));
+        assert_eq!(judge(&cluster, ["222", "222", "down"]), (Finished, Done));
+        assert_eq!(judge(&cluster, ["322", "222", "322"]), (Rolling, Outdated(vec![1])));
+        assert_eq!(judge(&cluster, ["322", "322", "down"]), (Rolling, Silent(vec![2])));
+        assert_eq!(judge(&cluster, ["322"; 3]), (ReadyToFinish, Make(require.clone())));
         assert!(cluster.apply(&write).is_err());
-        assert!(cluster.apply(&Change::RequireEdition(Edition(3))).is_err());
+        assert!(cluster.apply(&Change::RequireEdition(Edition(4))).is_err());
 
         cluster.apply(&require).unwrap();
-        assert_eq!(judge(&cluster, ["221", "211", "221"]), (Finishing, Lagging(vec![1])));
-        assert_eq!(judge(&cluster, ["221", "111", "221"]), (Finishing, Outdated(vec![1])));
-        assert_eq!(judge(&cluster, ["221", "down", "221"]), (Finishing, Silent(vec![1])));
-        assert_eq!(judge(&cluster, ["221"; 3]), (Finishing, Make(write.clone())));
+        assert_eq!(judge(&cluster, ["332", "322", "332"]), (Finishing, Lagging(vec![1])));
+        assert_eq!(judge(&cluster, ["332", "222", "332"]), (Finishing, Outdated(vec![1])));
+        assert_eq!(judge(&cluster, ["332", "down", "332"]), (Finishing, Silent(vec![1])));
+        assert_eq!(judge(&cluster, ["332"; 3]), (Finishing, Make(write.clone())));
 
         cluster.apply(&write).unwrap();
-        assert_eq!(judge(&cluster, ["222", "221", "222"]), (Finishing, Lagging(vec![1])));
-        assert_eq!(judge(&cluster, ["222", "down", "222"]), (Finished, Done));
+        assert_eq!(judge(&cluster, ["333", "332", "333"]), (Finishing, Lagging(vec![1])));
+        assert_eq!(judge(&cluster, ["333", "down", "333"]), (Finished, Done));
     }
 }

@@ -7,7 +7,7 @@ use std::collections::BTreeMap;
 use std::fmt::Display;
 use std::sync::Arc;
 
-use meridian_model::{Buckets, Changes, Edition, Editions, FormerLog, Key, Restore};
+use meridian_model::{Buckets, Changes, FormerLog, Key, Restore};
 
 /// Must be deterministic: the same recipe gives the same data on every machine, for ever.
 pub trait Dataset: Send + Sync {
@@ -52,9 +52,6 @@ impl Recipes {
         match Restore::of_recipe(recipe).map(|_| FormerLog::of_recipe(recipe)) {
             None => self.open(recipe).map(drop),
             Some(None) => Ok(()),
-            Some(_) if Editions::in_force().written < Edition::SECOND => {
-                Err("this restore needs edition 2: run `meridian upgrade finish`".into())
-            }
             Some(Some(former)) => former.map(drop).map_err(|why| why.to_string()),
         }
     }

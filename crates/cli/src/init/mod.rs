@@ -85,7 +85,7 @@ fn names_an_edition(context: &GlobalArgs) -> Result<bool> {
 }
 
 /// Whether a run has bootstrapped it, and ended before [`take_newest_edition`]. Once it has been
-/// written to, it may as well be one of 0.2.0, whose operator must keep the way back.
+/// written to, it may as well be one of an earlier release, whose operator must keep the way back.
 async fn is_half_founded(cluster: &Arc<Cluster>) -> Result<bool> {
     let status = ClusterStatus::take(cluster).await;
     if !status.has_history() || !has_newer_edition(&status) {
@@ -104,7 +104,7 @@ fn has_newer_edition(status: &ClusterStatus) -> bool {
     status.nodes.iter().flatten().all(|node| node.editions.newest > written)
 }
 
-/// Nodes take a file that names no edition for 0.2.0's. Only now is it known to be a new cluster's.
+/// Nodes take a file that names no edition for an old cluster's. Only now is it known to be a new cluster's.
 async fn take_newest_edition(cluster: &Arc<Cluster>) -> Result<()> {
     if has_newer_edition(&ClusterStatus::take(cluster).await) {
         let advice =

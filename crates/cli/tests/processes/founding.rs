@@ -160,7 +160,7 @@ async fn a_file_that_names_no_edition_founds_the_newest() {
 
 #[tokio::test]
 async fn a_second_run_takes_the_newest_edition_unless_the_cluster_is_in_use() {
-    for (is_in_use, due) in [(false, Edition::NEWEST), (true, Edition::default())] {
+    for (is_in_use, due) in [(false, Edition::NEWEST), (true, Edition::OLDEST)] {
         let root = tempfile::tempdir().unwrap();
         let file = ClusterFile::compact(ClusterId(1), &["east"], 3, 1);
         let file = ClusterFile { edition: Edition::default(), ..file };

@@ -21,7 +21,7 @@ pub use file::{Attributes, ClusterFile, ClusterId, IndexKind, NodeConfig, RoleNa
 pub use peer::{Peer, StoreKind};
 pub use sets::{SetStage, ShardSet};
 
-use crate::{Bucket, Credentials, Editions, Lane, Region, Shard, Stripe, codec};
+use crate::{Bucket, Credentials, Edition, Editions, Lane, Region, Shard, Stripe, codec};
 
 /// The merger's voters all talk to each other, so there cannot be many.
 const MAX_REGIONS: usize = 5;
@@ -114,8 +114,10 @@ impl Cluster {
         self.config.retention
     }
 
+    /// No rule differs between the first two editions, so a cluster of the first goes on in the
+    /// second. Nodes that still write the first are refused as peers, so they must all have stopped.
     pub fn editions(&self) -> Editions {
-        let written = self.config.file.edition;
+        let written = self.config.file.edition.max(Edition::SECOND);
         Editions {
             required: self.config.next_edition.map_or(written, |it| it.max(written)),
             written,

@@ -36,7 +36,6 @@ use meridian_protocol::timing::{FAILURE_TIMEOUT, HEARTBEAT};
 
 use super::registrations::Suspension;
 use super::{MemberState, RaftGroup};
-use crate::DiskQueue;
 
 /// A member that has been out of reach for this long is presumed dead.
 const SILENCE: Duration = Duration::from_secs(60);
@@ -84,20 +83,10 @@ impl RaftGroup {
         let may_sponsor = third != self.me
             && self.is_suspended(third)
             && self.replica_state() == Registered
-            && !self.node.store().is_stopping
             && suspension.index > self.members[third].reinstated_through
             && suspension.index > self.incarnation.max(self.waived_through);
         let other = (0..self.members.len()).find(|at| ![self.me, third].contains(at))?;
         (may_sponsor && !self.members[other].has_new_disk).then_some(other)
-    }
-
-    /// Saves that this process sponsors nobody any more, for a next one that cannot show its lock.
-    pub(super) fn stop_sponsoring(&mut self, disk: &mut DiskQueue) {
-        if self.has_suspensions() {
-            self.node.mut_store().is_stopping = true;
-            self.node.store().save_state(disk);
-            disk.expedite();
-        }
     }
 
     /// The last committed suspension, if that is of this replica and is on its disk.

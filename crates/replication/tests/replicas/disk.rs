@@ -42,14 +42,13 @@ impl TestImage {
         self
     }
 
-    /// The same, as release 0.2.0 takes it: that knows of no lock, even in the list of boots.
-    pub(crate) fn without_lock(mut self) -> Self {
-        type HardState = ((u64, u64, Index, bool, u64, Index, u64), Trailing<Vec<BootId>>);
+    /// The same, as a node of release 0.3.0 left it when it stopped gracefully.
+    pub(crate) fn with_its_lock_among_its_boots(mut self) -> Self {
+        type HardState = ((u64, u64, Index, bool, u64, Index), u64, Trailing<Vec<BootId>>);
         let saved = self.notes.get_mut(&MetadataKey::HardState).unwrap();
-        let (fields, mut boots): HardState = codec::decode(saved).unwrap();
-        boots.0.iter_mut().for_each(|boots| boots.retain(|boot| boot.0 != u64::MAX));
-        *saved = codec::encode(&(fields, boots));
-        self.identity.lock = 0;
+        let (fields, locked_disk, mut boots): HardState = codec::decode(saved).unwrap();
+        boots.0.get_or_insert_default().extend([BootId(u64::MAX), BootId(locked_disk)]);
+        *saved = codec::encode(&(fields, self.identity.id, boots));
         self
     }
 

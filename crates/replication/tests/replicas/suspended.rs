@@ -332,61 +332,14 @@ fn locked_beside_a_dead_member() -> GroupHarness {
     rig
 }
 
-fn prepare_to_stop(rig: &mut GroupHarness) {
-    rig.admin(0, |_| AdminCommand::StopSponsoring);
-    rig.step(&[0]);
-    assert_eq!(rig.replicas[0].group.status().sponsored, None);
-}
-
 #[test]
-fn a_survivor_that_goes_back_a_release_is_sponsored() {
+fn a_disk_that_the_last_release_stopped_gracefully_is_sponsored_and_its_clone_is_not() {
     let mut rig = locked_beside_a_dead_member();
-    prepare_to_stop(&mut rig);
-    rig.replace(0, rig.backup(0).without_lock());
-    assert!(rig.elects(1, SURVIVORS), "it waits for a word");
-}
-
-// Known issue: going-back-beside-a-dead-node-stops.
-#[test]
-#[should_panic(expected = "it waits for a word")]
-fn a_survivor_that_is_killed_and_goes_back_a_release_is_sponsored() {
-    let mut rig = locked_beside_a_dead_member();
-    rig.replace(0, rig.backup(0).without_lock());
-    assert!(rig.elects(1, SURVIVORS), "it waits for a word");
-}
-
-/// That release claims just the same for a clone of a machine that runs on.
-#[test]
-fn but_not_if_it_was_killed_or_only_its_clone_was_stopped() {
-    let mut rig = locked_beside_a_dead_member();
-    let running = rig.backup(0);
-    rig.replace(0, running.clone().without_lock());
-    assert!(!rig.elects(1, SURVIVORS));
-    rig.replace(0, running.cloned());
-    prepare_to_stop(&mut rig);
-    rig.replace(0, rig.backup(0).without_lock());
-    assert!(!rig.elects(1, SURVIVORS));
-}
-
-#[test]
-fn this_release_goes_by_the_lock_even_after_a_graceful_stop() {
-    let mut rig = locked_beside_a_dead_member();
-    prepare_to_stop(&mut rig);
-    let stopped = rig.backup(0);
+    let stopped = rig.backup(0).with_its_lock_among_its_boots();
     rig.replace(0, stopped.clone().cloned());
     assert!(!rig.elects(1, SURVIVORS));
     rig.replace(0, stopped);
     assert!(rig.elects(1, SURVIVORS));
-}
-
-// Known issue: clone-beside-a-dead-replica. The harness starts with no lock, as 0.2.0 does.
-#[test]
-#[should_panic(expected = "a clone was sponsored")]
-fn a_clone_of_a_machine_that_runs_the_last_release_has_no_sponsor() {
-    let mut rig = led_by_the_first(3);
-    suspend_the_third(&mut rig);
-    rig.replace(0, rig.backup(0).cloned());
-    assert!(!rig.elects(1, SURVIVORS), "a clone was sponsored");
 }
 
 #[test]

@@ -6,7 +6,7 @@
 use std::time::Duration;
 
 use meridian_model::api::{Code, Error};
-use meridian_model::{Caveats, Edition, FormerLog, Instant, LogTime, Position, Restore};
+use meridian_model::{Caveats, FormerLog, Instant, Position, Restore};
 use meridian_protocol::{Effect, Message, SendTo};
 
 use super::{Gateway, Task};
@@ -20,8 +20,6 @@ pub(super) enum FormerLogFetch {
     Idle,
     Due {
         ask_at: Instant,
-        /// The restore was no later than this.
-        restored_by: LogTime,
     },
     Done(FormerLog),
 }
@@ -36,20 +34,8 @@ impl FormerLogFetch {
 }
 
 impl Gateway {
-    /// A restore under edition 1 leaves none, and a hub of 0.2.0 must not be asked.
-    fn may_ask_for_former_log(&self) -> bool {
-        self.cluster.editions().written >= Edition::SECOND
-    }
-
-    /// An emptied node has the cluster file's edition, so an early one counts only once it is confirmed.
     fn lacks_former_log(&self) -> bool {
-        let restored_by = match self.view.former_log {
-            FormerLogFetch::Idle => self.view.time(),
-            FormerLogFetch::Due { restored_by, .. } => restored_by,
-            FormerLogFetch::Done(_) => return false,
-        };
-        self.view.restore().is_some()
-            && (self.may_ask_for_former_log() || self.confirmed_through < restored_by)
+        self.view.restore().is_some() && self.view.former_log.get().is_none()
     }
 
     pub(super) fn caveats(&self) -> Option<Caveats> {
@@ -61,11 +47,9 @@ impl Gateway {
 
     pub(super) fn fetch_former_log(&mut self, now: Instant, effects: &mut Vec<Effect>) {
         if matches!(self.view.former_log, FormerLogFetch::Idle) && self.view.restore().is_some() {
-            self.view.former_log =
-                FormerLogFetch::Due { ask_at: now, restored_by: self.view.time() };
+            self.view.former_log = FormerLogFetch::Due { ask_at: now };
         }
-        if self.may_ask_for_former_log()
-            && let FormerLogFetch::Due { ask_at, .. } = &mut self.view.former_log
+        if let FormerLogFetch::Due { ask_at } = &mut self.view.former_log
             && *ask_at <= now
         {
             *ask_at = now + ASK_AGAIN;

@@ -1,14 +1,12 @@
 //! The stamps that a gateway gives, and those that it lets into the log.
 
 use meridian_model::api::{Ack, Call, Code, IdempotencyKey};
-use meridian_model::cluster::ClusterFile;
 use meridian_model::{
-    BlockNumber, Edition, Epoch, FormerLog, Lane, LogExtent, LogId, LogTime, Peer, Position,
-    Region, RequestId, Restore, Stamp, Timeline,
+    BlockNumber, Epoch, FormerLog, Lane, LogExtent, LogId, LogTime, Peer, Position, Region,
+    RequestId, Restore, Stamp, Timeline,
 };
 use meridian_protocol::{
-    AppendResult, CertifierProgress, DenialReason, Input, Message, RegionHealth, RegionMetadata,
-    Role,
+    AppendResult, CertifierProgress, DenialReason, Message, RegionHealth, RegionMetadata,
 };
 
 use super::harness::{
@@ -185,32 +183,6 @@ fn only_a_transaction_may_have_another_regions_stamp_and_nothing_another_cluster
         (with(foreign, write("e", 1, Ack::Regional)), Err(Code::Invalid)),
     ] {
         assert_eq!(fate(call.clone(), RegionHealth::Open), expected, "{call:?}");
-    }
-}
-
-#[test]
-fn a_restored_clusters_gateway_goes_by_edition_1_only_once_the_hubs_confirm_it() {
-    let file = ClusterFile { edition: Edition::OLDEST, ..cluster(1, 1, 1) };
-    let (mut gateway, restored_by) = (TestGateway::new(file), LogTime::from_micros(5));
-    let id = RequestId { client: "depot".into(), sequence: 1 };
-    let (entity, changes) = ("a".into(), [("n", None)].into_iter().collect());
-    let idempotency_key = Some(IdempotencyKey::new(id, 0));
-    gateway.call(Call::Write { idempotency_key, entity, changes, ack: Ack::Regional });
-    let restore = Some(Box::new(Restore::of_recipe("restore:1,5,9").unwrap()));
-    for (fold, confirmed) in [(1, 0), (2, 4), (3, 5)] {
-        let confirmed = LogTime::from_micros(confirmed);
-        gateway.role.step(gateway.now, Input::ConfirmedThrough(confirmed), &mut Vec::new());
-        let (time, restore) = (LogTime::from_micros(4 + fold), restore.clone());
-        let progress = CertifierProgress { is_imported: true, restore, time, ..progress(fold, 9) };
-        gateway.hear_hub(progress, metadata(Some(1)));
-        let mut sent = Vec::new();
-        for _ in 0..3 {
-            gateway.wait(100);
-            sent.extend(gateway.tick().all.into_iter().map(|(_, message)| message));
-        }
-        let is_sent = sent.iter().any(|it| matches!(it, Message::Append { .. }));
-        assert_eq!(is_sent, confirmed >= restored_by, "confirmed through {confirmed:?}");
-        assert!(!sent.contains(&Message::AskFormerLog));
     }
 }
 

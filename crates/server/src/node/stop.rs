@@ -34,7 +34,6 @@ const RETRY_AFTER: Duration = Duration::from_millis(150);
 pub(super) async fn stop(RunningNode { admin }: &RunningNode) {
     admin.is_draining.store(true, Ordering::Relaxed);
     tokio::join!(transfer_leadership(admin), finish_calls(admin));
-    tell_all(admin, AdminCommand::StopSponsoring);
     // The last answers are still on their way, and followers of this node's tapes need a few
     // heartbeats to switch to the new leaders.
     sleep(FAILURE_TIMEOUT).await;

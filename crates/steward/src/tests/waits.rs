@@ -203,10 +203,8 @@ fn no_set_takes_over_while_a_region_has_lost_a_shard_that_it_had_built() {
     lose_a_built_shard(Edition::NEWEST, Duration::from_secs(30));
 }
 
-// Known issue: switch-to-an-unbuilt-set.
 #[test]
-#[should_panic(expected = "switched to a shard that it lacks")]
-fn no_set_takes_over_without_a_lost_shard_under_edition_1() {
+fn no_set_takes_over_without_a_lost_shard_during_an_upgrade() {
     lose_a_built_shard(Edition::OLDEST, Duration::from_secs(30));
 }
 

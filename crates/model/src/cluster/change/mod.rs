@@ -64,15 +64,15 @@ pub enum Change {
     Build(Box<SetPlan>),
     /// Says that the stage of this shard's set is over in one region.
     Pass(RoleName, Region),
-    /// Says that a region no longer has all of this shard's set, which is being built. From edition 2.
+    /// Says that a region no longer has all of this shard's set, which is being built.
     WithdrawPass(RoleName, Region),
     /// Drops the set that is being built.
     AbandonSet(StoreKind),
-    /// Gives a node that has a database an empty copy of a key-value shard. From edition 2.
+    /// Gives a node that has a database an empty copy of a key-value shard.
     AddSqlCopy(Shard, usize),
-    /// Stops a copy in PostgreSQL for good, and leaves its rows. From edition 2.
+    /// Stops a copy in PostgreSQL for good, and leaves its rows.
     DropSqlCopy(Peer),
-    /// Gives a gateway to a member that has none. From edition 2.
+    /// Gives a gateway to a member that has none.
     AddGateway(usize),
 }
 
@@ -301,10 +301,6 @@ impl Cluster {
     fn add_gateway(&mut self, node: usize) -> Result<(), ChangeError> {
         let NodeConfig { name, roles, .. } = self.present(node)?;
         allow!(self.membership(node) == Membership::Member, "{name} is leaving");
-        allow!(
-            self.editions().written >= Edition::SECOND,
-            "{name} can be given a gateway only after `meridian upgrade finish`"
-        );
         let is_gateway = |it: &&Move| matches!(it.role, Peer::Gateway { .. });
         let is_moving =
             self.moves().iter().filter(is_gateway).any(|it| it.from == node || it.to == node);

@@ -4,7 +4,7 @@
 
 use super::ChangeError;
 use crate::cluster::{Membership, RoleName};
-use crate::{Cluster, Edition, Peer, Shard, StoreKind};
+use crate::{Cluster, Peer, Shard, StoreKind};
 
 impl Cluster {
     /// Whether the role's rows are in the node's schema. A move there has nothing to copy.
@@ -19,12 +19,6 @@ impl Cluster {
         node: usize,
     ) -> Result<(), ChangeError> {
         let target = &self.nodes()[node];
-        allow!(
-            self.editions().written >= Edition::SECOND
-                || moving.is_some_and(|it| !self.shares_schema(it, node)),
-            "{} can keep {shard} in PostgreSQL only after `meridian upgrade finish`",
-            target.name
-        );
         let others = self.holders(self.region_of(node), shard).filter(|it| Some(*it) != moving);
         for host in others.flat_map(|it| [self.host(it), self.eventual_host(it)]).flatten() {
             let host = &self.nodes()[host];
@@ -55,10 +49,6 @@ impl Cluster {
 
     pub(super) fn drop_sql_copy(&mut self, copy: Peer) -> Result<(), ChangeError> {
         allow!(self.postgres(copy).is_some(), "{copy} is not kept in PostgreSQL");
-        allow!(
-            self.editions().written >= Edition::SECOND,
-            "a copy in PostgreSQL can be dropped only after `meridian upgrade finish`"
-        );
         allow!(self.move_of(copy).is_none(), "{copy} is moving");
         self.set_host(copy, None);
         Ok(())

@@ -47,16 +47,25 @@ fn of_two_amendments_to_one_version_only_the_first_is_made() {
 }
 
 #[test]
+fn a_cluster_of_the_first_edition_goes_on_in_the_second_and_can_be_upgraded() {
+    let file = ClusterFile::compact(ClusterId(1), &["east"], 3, 1);
+    let mut cluster = Cluster::new(ClusterFile { edition: Edition(1), ..file }).unwrap();
+    assert_eq!((cluster.editions().required, cluster.editions().written), (Edition(2), Edition(2)));
+    cluster.apply(&Change::RequireEdition(Edition(3))).unwrap();
+    assert_eq!((cluster.editions().required, cluster.editions().written), (Edition(3), Edition(2)));
+}
+
+#[test]
 fn one_amendment_cannot_both_require_an_edition_and_write_it() {
     let file = ClusterFile::compact(ClusterId(1), &["east"], 3, 1);
-    let old = Cluster::new(ClusterFile { edition: Edition(1), ..file }).unwrap();
-    let [require, write] = [Change::RequireEdition, Change::WriteEdition].map(|it| it(Edition(2)));
+    let old = Cluster::new(ClusterFile { edition: Edition(2), ..file }).unwrap();
+    let [require, write] = [Change::RequireEdition, Change::WriteEdition].map(|it| it(Edition(3)));
     let amend = |cluster: &Cluster, changes| {
         cluster.amend(&Amendment { expects: cluster.version(), changes }, Timeline(1))
     };
     assert!(amend(&old, vec![require.clone(), write.clone()]).is_err());
     let new = amend(&amend(&old, vec![require]).unwrap(), vec![write]).unwrap();
-    assert_eq!(new.editions().written, Edition(2));
+    assert_eq!(new.editions().written, Edition(3));
 }
 
 #[test]
