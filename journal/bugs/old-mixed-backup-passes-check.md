@@ -20,8 +20,8 @@ Take a mixed backup: writes A, then the lost writes B, then the new branch's wri
 
 So a check that refused every mixed backup would refuse sound ones that span a restart. Only the cluster's log can tell, and `backup` asks it.
 
-## Fix
-A backup that shows that it may be mixed is called *unverified* ([`unverified.rs`](../../crates/stores/src/archive/backup/unverified.rs)), and `--check` and `restore` refuse it. Its last run was 0.2.0's, some shard has no checksum, and some shard was saved on two timelines.
+## The first fix
+A backup that shows that it may be mixed is called *unverified*, and `--check` and `restore` refuse it. Its last run was 0.2.0's, some shard has no checksum, and some shard was saved on two timelines.
 This build notes in `backup.json` that a backup is not such a one, and 0.2.0 drops the note if it runs again. If the cluster is gone, `restore --vouch` takes the operator's word.
 
 | option | why not |
@@ -36,6 +36,18 @@ This build notes in `backup.json` that a backup is not such a one, and 0.2.0 dro
 ## Cost
 A sound backup that 0.2.0 began after a trim and a reshard mostly needs a new folder, or `--vouch`.
 
-## What is left
+## What that left
 A backup that began before the reshard keeps its own checksum, since a donor sends its lack of one only with a base. That takes a reshard back to the same count. By [the argument above](#why-the-backup-alone-cannot-show-it), it has the bytes of a sound backup that spans a restart.
-`so_it_does_if_the_backup_began_before_the_reshard` is expected to fail.
+
+## The fix
+The guesses are deleted. A folder that 0.2.0 has written to is never extended, and is restored only with `--vouch`. That is the first option above, which was taken back while 0.2.0 was the last release. Now each cluster has had a release in which to make a new backup, and a guess that passes a spoiled one costs more than a flag.
+
+| the folder | how it is known |
+|---|---|
+| 0.2.0 began it | It has no `source.json`. Release 0.3.0 adds none to a finished backup, though it does set `is_verified` there. |
+| 0.2.0 made the last run | Its summary lacks `is_verified`. |
+| 0.2.0 finished it with other shards | `source.json` has another count than the summary. |
+
+One folder shows nothing: 0.3.0 began it, 0.2.0 extended it after a return to that release, and 0.3.0 then began another run. If that run finished, it had asked the log, and found any join. If it was interrupted, the next run does so. The changelog says to give up any folder that 0.2.0 wrote to.
+
+The tests are `an_old_backup_that_was_extended_from_another_branch_is_refused`, in `crates/stores/src/archive/backup/tests.rs`, and those of `testing/interop/test_old_backups.py`. They replace those named above.

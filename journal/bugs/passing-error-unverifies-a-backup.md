@@ -8,6 +8,6 @@
 
 **Fix.** A summary that says that it is verified is believed. Otherwise the shards are examined, and an error ends the run. A good result is written down before anything is added, so an interrupted run does not lose it either.
 
-**Test.** `test_a_passing_error_leaves_a_backup_verified`, in `testing/interop/test_unchecked_histories.py`.
+**Since then** that check has been [deleted](old-mixed-backup-passes-check.md#the-fix), and its test with it.
 
 **Cost.** None.

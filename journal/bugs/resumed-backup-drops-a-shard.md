@@ -25,11 +25,12 @@ One whose first row group has under about 50 entities shows nothing, or more wit
 No check of the bytes can be exact. Let four shards become three, and the first run stop at P. The backup lacks the writes through P to the buckets between a quarter and a third. A cluster of three shards in which the transactions at those positions were rejected has a sound backup with the same rows and marks.
 A manifest does not name its buckets, and its checksum covers only its own writes.
 
-So a backup of 0.2.0 is [unverified](old-mixed-backup-passes-check.md#fix), and is refused, if some shard has no checksum and it has several shards or one left over. Any shard that was first copied after the reshard has none.
+So a backup of 0.2.0 is [unverified](old-mixed-backup-passes-check.md#the-first-fix), and is refused, if some shard has no checksum and it has several shards or one left over. Any shard that was first copied after the reshard has none.
 `so_is_one_of_a_few_entities` shows it, and so does `test_an_archive_with_no_checksum_verifies_no_old_backup`, in `testing/interop/test_old_backups.py`.
 
 Sampling more is still a guess. Comparing the state with the live archive's proves nothing of the positions that the cluster has since trimmed.
 
-## What is left
-If the first run had copied something to every shard that remains, each keeps its checksum. The backup is then found only if its samples have another shard's entities, or it has a shard left over. Otherwise it has a sound backup's bytes, as above.
-`and_one_whose_shards_were_all_begun_before_the_reshard` is expected to fail.
+## What that left
+If the first run had copied something to every shard that remains, each keeps its checksum, and the backup can have a sound one's bytes.
+
+So the sampling is deleted, and [every folder that 0.2.0 has written to](old-mixed-backup-passes-check.md#the-fix) needs `--vouch`. The test is `an_old_backup_that_was_finished_after_a_merge_of_shards_is_refused`.

@@ -1,5 +1,6 @@
 """A cluster whose folders can be packed by one build, and unpacked and started by another."""
 
+import copy
 import json
 import re
 import signal
@@ -37,6 +38,8 @@ class Site(ExitStack):
         self.tokens: dict[str, str] = {}
         self.flags: list[str] = []
         self.env: dict[str, str] = {}
+        self.stamp: str | None = None
+        """If set, it is put in every request id that is sent."""
         if self.is_bare:
             self.file = folder / "bare/cluster.toml"
             self.regions = ["local"]
@@ -120,8 +123,12 @@ class Site(ExitStack):
         """Sends a call once. It has a `verb` and a `body`, and perhaps a `region` and `holder`."""
         region = call.get("region", 0)
         headers = self.headers(region, call.get("holder", OPERATOR))
+        body = copy.deepcopy(call["body"])
+        for request in body, *body.get("writes", []):
+            if self.stamp and "id" in request:
+                request["id"]["stamp"] = self.stamp
         answer: Json = self.http.post(
-            self.url(region, call["verb"]), json=call["body"], headers=headers
+            self.url(region, call["verb"]), json=body, headers=headers
         ).json()
         return answer
 

@@ -1,12 +1,15 @@
 """A restore goes neither by what release 0.2.0 may have spoiled, nor into its edition."""
 
 import json
+from collections.abc import Callable
 from contextlib import ExitStack
 from pathlib import Path
 
+import pytest
+
 from harness import Cluster
 from test_backup import call, meridian, refusal
-from test_backup_faults import fill, uncounted_archive
+from test_backup_faults import uncounted_archive
 from test_postgres import Small
 from test_restore import write
 
@@ -20,38 +23,33 @@ def crc32c(crc: int, data: bytes) -> int:
     return crc ^ 0xFFFFFFFF
 
 
-def finish_as_the_last_release(backup: Path) -> None:
+def finish_as_release_0_2_0(backup: Path) -> None:
     file = json.loads((backup / "backup.json").read_text())
     file["backup"].pop("is_verified", None)
     file["crc32c"] = crc32c(file["format"], json.dumps(file["backup"]).encode())
     (backup / "backup.json").write_text(json.dumps(file))
 
 
-def test_an_old_backup_with_checksums_needs_no_word(tmp_path: Path) -> None:
+def begin_as_release_0_2_0(backup: Path) -> None:
+    (backup / "source.json").unlink()
+
+
+@pytest.mark.parametrize("make_old", [begin_as_release_0_2_0, finish_as_release_0_2_0])
+def test_an_old_backup_is_not_extended_and_restores_only_with_vouch(
+    tmp_path: Path, make_old: Callable[[Path], None]
+) -> None:
     backup = tmp_path / "backup"
-    with Cluster.alone(tmp_path / "old") as old:
-        old.run("reshard", "--archive", "3")
-        fill(old)
-        old.run("backup", "--to", backup)
-        last = fill(old.restart())
-        old.run("backup", "--to", backup)
-    finish_as_the_last_release(backup)
-    assert meridian("backup", "--check", backup)["position"] == last
-    restored = meridian("restore", "--from", backup, "--dir", tmp_path / "new")
-    assert restored["restored_through"] == last
-
-
-def test_an_archive_with_no_checksum_verifies_no_old_backup(tmp_path: Path) -> None:
     with uncounted_archive(tmp_path, shards=3) as old:
-        words = "backup", "--cluster", old.file, "--to", tmp_path / "backup"
-        for _ in "this build begins it", "and extends it":
-            assert "error" not in meridian(*words)
-        finish_as_the_last_release(tmp_path / "backup")
+        words = "backup", "--cluster", old.file, "--to", backup
+        assert "error" not in meridian(*words)
         last = write(old, 1)
-        assert "stays unverified" in refusal(*words)
-    restore = "restore", "--from", tmp_path / "backup", "--dir", tmp_path / "new"
-    assert "unverified" in refusal("backup", "--check", tmp_path / "backup")
-    assert "unverified" in refusal(*restore)
+        assert "error" not in meridian(*words)
+        make_old(backup)
+        write(old, 2)
+        assert "use a new folder" in refusal(*words)
+    restore = "restore", "--from", backup, "--dir", tmp_path / "new"
+    assert "--vouch" in refusal("backup", "--check", backup)
+    assert "--vouch" in refusal(*restore)
     assert meridian(*restore, "--vouch")["restored_through"] == last
 
 

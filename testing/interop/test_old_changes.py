@@ -30,12 +30,17 @@ def test_a_restored_trimmed_resharded_and_shrunk_cluster_opens_whole(folder: Pat
     with Site(BINARY, unpack("changed", folder)) as site:
         comparison = Comparison(site)
         assert comparison.is_trimmed
+        # Release 0.2.0 restored it, so an id with no stamp may have run in its source.
+        site.stamp = comparison.old["calls"][-1]["answer"]["stamp"]
         comparison.run()
 
         site.until("upgrade", "finish")
         site.stop(signal.SIGKILL)
         site.start()
         comparison.check_everything()
+        site.stamp = None
+        unstamped = {"entity": "a", "set": {"n": 1}, "id": {"client": "source", "sequence": 1}}
+        assert site.settle({"verb": "write", "body": unstamped})["error"]["code"] == "too_old"
 
 
 def test_a_cluster_that_was_killed_during_a_move_opens_whole_and_finishes_it(folder: Path) -> None:
@@ -55,9 +60,11 @@ def test_a_backup_restores_with_its_histories(folder: Path) -> None:
     with Site(BINARY, folder) as site:
         site.start("--indexed=status,destination,weight,sealed", "--text=description")
         site.until_healthy()
-        for words in ["backup", "--check"], ["restore", "--from"]:
-            done = site.run(*words, str(folder / "backup"))
-            assert done.returncode == 0, done.stderr
+        checked = site.run("backup", "--check", str(folder / "backup"))
+        assert checked.returncode == 1
+        assert "every file matches its checksum" in checked.stdout + checked.stderr
+        done = site.run("restore", "--vouch", "--from", str(folder / "backup"))
+        assert done.returncode == 0, done.stderr
         bookmark = site.ask("read", entities=["-"], latest=True)["bookmark"]
         assert_covers({"entities": site.state(0, bookmark)[1]}, {"entities": old["state"]}, "it")
         for asked in old["asked"]:

@@ -9,30 +9,12 @@ from pathlib import Path
 from typing import Any
 
 from harness import ROOT, Cluster, eventually
-from known_issues import open_bug
 from test_backup import call, meridian, refusal
-from test_backup_faults import PULL, meddled, uncounted_archive
+from test_backup_faults import meddled, uncounted_archive
 from test_restore import outcome, pay, write
 
 LEAP = 1_000_000
 """Only a new timeline takes so many positions."""
-
-
-def test_a_passing_error_leaves_a_backup_verified(tmp_path: Path) -> None:
-    def bring_back(request: Any, forward: Callable[[], Any]) -> Any:
-        if request.path == PULL and aside.exists():
-            aside.replace(oldest)
-        return forward()
-
-    backup, aside = tmp_path / "backup", tmp_path / "aside"
-    with uncounted_archive(tmp_path, shards=2) as old:
-        old.run("backup", "--to", backup)
-        oldest = min((backup / "shard-0/objects").rglob("*.parquet"))
-        shutil.copy(oldest, aside)
-        oldest.write_bytes(bytes(oldest.stat().st_size))
-        with meddled(old, bring_back, tmp_path) as file:
-            assert "error" not in meridian("backup", "--cluster", file, "--to", backup)
-    assert "error" not in meridian("backup", "--check", backup)
 
 
 def test_a_join_is_found_after_a_write_whose_timeline_the_backup_lacks(tmp_path: Path) -> None:
@@ -69,8 +51,7 @@ def test_a_join_is_found_after_a_write_whose_timeline_the_backup_lacks(tmp_path:
         assert f"after position {lost} the backup mixes" in refusal(*words, old.file)
 
 
-@open_bug("old-restore-runs-a-resend", "it ran again")
-def test_a_cluster_that_the_last_release_restored_runs_no_resend_again(tmp_path: Path) -> None:
+def test_a_cluster_that_release_0_2_0_restored_runs_no_resend_again(tmp_path: Path) -> None:
     def drop_the_former_log(request: Any, forward: Callable[[], Any]) -> Any:
         """Release 0.2.0 logged none."""
         if request.path == "/v1/import":
@@ -85,4 +66,4 @@ def test_a_cluster_that_the_last_release_restored_runs_no_resend_again(tmp_path:
             assert "error" not in meridian(
                 "restore", "--from", tmp_path / "backup", "--cluster", file
             )
-        assert outcome(pay(new, 1)) != "committed", "it ran again"
+        assert outcome(pay(new, 1)) == "too_old"

@@ -197,7 +197,7 @@ async fn former_log(
 ) -> Result<FormerLog> {
     let backup = Arc::clone(backup);
     let former = spawn_blocking(move || backup.former_log(history.through)).await??;
-    if former.lacks_names {
+    if former.may_lack_names() {
         progress(RestoreProgress::Note(
             "warning: not every old request id is known, so this cluster may answer `too_old` to any \
              id that has no stamp"

@@ -34,8 +34,8 @@ pub(crate) struct RestoreArgs {
     /// [default: fill the empty cluster of --cluster]
     #[arg(long)]
     dir: Option<PathBuf>,
-    /// Restore an unverified backup of release 0.2.0. Give it only if that cluster was never put back
-    /// to older disks, and was not resharded before the backup's first run had finished
+    /// Restore a backup that release 0.2.0 wrote to. It is sound unless its cluster had a retention and
+    /// ran `reshard --archive`: see docs/operations/backups.md
     #[arg(long)]
     vouch: bool,
     #[command(flatten)]
@@ -50,7 +50,9 @@ pub(crate) fn run(context: &GlobalArgs, args: RestoreArgs) -> Result<Exit> {
         );
     }
     let mut backup = Backup::open(&Location::parse(&args.from)?)?;
-    backup.summary.is_verified |= args.vouch;
+    if args.vouch {
+        backup.vouch();
+    }
     let backup = Arc::new(backup);
     let at_time = args.at_time.map(|time| position_at(&backup, time)).transpose()?;
     let position = args.at.map(Position).or(at_time).unwrap_or(backup.summary.position);

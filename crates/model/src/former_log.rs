@@ -86,7 +86,13 @@ impl FormerLog {
         let (own, bare) = (of_name(client), Self::hash_of_bare(client));
         let unscoped = client.split_once(RequestId::SCOPE).and_then(|(_, name)| of_name(name));
         let highest = own.max(unscoped).max(between(bare, bare | HOLDER_BITS));
-        Some(*sequence) <= highest || (self.lacks_names && own.is_none())
+        Some(*sequence) <= highest || (self.may_lack_names() && own.is_none())
+    }
+
+    /// A restore by release 0.2.0 left no former log, and a hub gives an empty one for that. A history
+    /// whose ids were recorded always has a gap, since its log leapt when it was founded.
+    pub fn may_lack_names(&self) -> bool {
+        self.lacks_names || (self.gaps.is_empty() && self.sequences.is_empty())
     }
 }
 
@@ -122,6 +128,14 @@ mod tests {
         assert_eq!(ids.each_ref().map(|id| former.may_have_run(id)), [true, true, false, false]);
         former.lacks_names = true;
         assert_eq!(ids.each_ref().map(|id| former.may_have_run(id)), [true, true, false, true]);
+    }
+
+    #[test]
+    fn any_id_may_have_run_before_a_restore_that_left_no_former_log() {
+        let id = RequestId { client: "depot".into(), sequence: 1 };
+        assert!(FormerLog::default().may_have_run(&id));
+        let gap = Position(1)..Position(9);
+        assert!(!FormerLog::new(&[gap], Vec::new()).may_have_run(&id));
     }
 
     #[test]

@@ -34,7 +34,9 @@ fn backup_in(folder: &std::path::Path, spec: &StoreSpec) -> Backup {
     };
     let location = Location::Folder(folder.into());
     summary.write(&location).unwrap();
-    Backup::open(&location).unwrap()
+    let mut backup = Backup::open(&location).unwrap();
+    backup.vouch();
+    backup
 }
 
 #[test]

@@ -47,8 +47,10 @@ impl Backup {
             // Any name's highest sequence may be in a write that the retention has deleted.
             return Ok(RecentNames { has_forgotten: true, ..names });
         }
-        self.visit_ids(through, |name, position, sequence| names.note(name, position, sequence))?;
+        let note = |name, position, sequence| names.note(name, position, sequence);
+        let lacks_ids = self.visit_ids(through, note)?;
         let may_have_returned = names.has_forgotten;
+        names.has_forgotten |= lacks_ids;
         names.forget_oldest();
         if may_have_returned {
             // A name that was forgotten and seen again has lost its earlier sequences.
@@ -59,15 +61,18 @@ impl Backup {
         Ok(names)
     }
 
+    /// Returns whether some write was archived without its id, as all were before release 0.2.0.
     fn visit_ids(
         &self,
         through: Position,
         mut visit: impl FnMut(u64, Position, u64),
-    ) -> Result<()> {
+    ) -> Result<bool> {
+        let mut lacks_ids = false;
         for shard in &self.shards {
             let objects = shard.objects.iter().take_while(|it| it.first_position <= through);
             for object in objects.filter(|it| !it.is_imported()) {
                 shard.scan(object, |row| {
+                    lacks_ids |= row.provenance.is_none() && row.position <= through;
                     let id = row.provenance.and_then(|it| it.id);
                     if let Some((client, sequence)) = id.filter(|_| row.position <= through) {
                         visit(FormerLog::hash_of(client), row.position, sequence);
@@ -75,6 +80,6 @@ impl Backup {
                 })?;
             }
         }
-        Ok(())
+        Ok(lacks_ids)
     }
 }

@@ -13,13 +13,11 @@ mod gaps;
 mod ids;
 mod location;
 mod regroup;
-mod resharded;
 mod shard;
 mod summary;
 #[cfg(test)]
 mod tests;
 mod unreleased;
-mod unverified;
 mod writer;
 
 use anyhow::{Context, Result, bail, ensure};
@@ -34,6 +32,8 @@ use super::date_index::DateMark;
 /// A complete backup, opened for reading. All of its files are there, with the right sizes.
 pub struct Backup {
     pub summary: BackupSummary,
+    /// Release 0.2.0 may have written to it, and no operator has [vouched](Self::vouch) for it.
+    needs_vouch: bool,
     shards: Vec<SavedShard>,
 }
 
@@ -52,15 +52,9 @@ impl Backup {
         Self::with_summary(location, summary)?.summary.write(location)
     }
 
-    /// Whether the last finished run is [verified](BackupSummary::is_verified). Call it before adding
-    /// to the shards, which may then no longer show that. So it is noted at once.
-    pub fn verify(location: &Location, last: &BackupSummary) -> Result<bool> {
-        if last.is_verified
-            || unverified::may_be_spoiled(location, &Self::open_shards(location, last)?)?
-        {
-            return Ok(last.is_verified);
-        }
-        BackupSummary { is_verified: true, ..last.clone() }.write(location).map(|_| true)
+    /// Takes an operator's word that release 0.2.0 has not spoiled it.
+    pub fn vouch(&mut self) {
+        self.needs_vouch = false;
     }
 
     fn open_shards(location: &Location, summary: &BackupSummary) -> Result<Vec<SavedShard>> {
@@ -72,12 +66,9 @@ impl Backup {
         (0..summary.shards).map(open).collect()
     }
 
-    fn with_summary(location: &Location, mut summary: BackupSummary) -> Result<Self> {
+    fn with_summary(location: &Location, summary: BackupSummary) -> Result<Self> {
         let shards = Self::open_shards(location, &summary)?;
-        resharded::check(location, &shards)?;
-        summary.is_verified =
-            summary.is_verified || !unverified::may_be_spoiled(location, &shards)?;
-        let mut backup = Self { summary, shards };
+        let mut backup = Self { needs_vouch: summary.needs_vouch(location)?, summary, shards };
         let (start, position) = (backup.start(), backup.summary.position);
         ensure!(
             start <= position,
@@ -123,7 +114,7 @@ impl Backup {
         for shard in &self.shards {
             shard.check(&mut progress).with_context(|| shard.location.to_string())?;
         }
-        self.history(self.summary.position).map(drop)
+        self.history(self.summary.position).map(drop).context("every file matches its checksum")
     }
 
     /// What a restore at this position brings back.
@@ -139,11 +130,11 @@ impl Backup {
             );
         }
         ensure!(
-            self.summary.is_verified || through == Position::ZERO,
-            "the backup is unverified: release 0.2.0 copied it from an archive that had no checksum, \
-             and may have spoiled it. Back up again, to a new folder. If the cluster is gone, was never \
-             put back to older disks, and was not resharded before a first run into this folder had \
-             finished, restore it with --vouch"
+            !self.needs_vouch || through == Position::ZERO,
+            "the backup is unverified: release 0.2.0 wrote to it, or it has lost its source.json. \
+             Back up again, to a new folder, or restore it with --vouch. That is safe unless its \
+             cluster had a retention and ran `reshard --archive`: see \"Backups of release 0.2.0\" \
+             in docs/operations/backups.md"
         );
         let gaps = self.gaps(through.max(Position(1)))?;
         let lead = gaps.first().filter(|gap| gap.start == Position(1));

@@ -8,7 +8,7 @@ use std::sync::{Arc, Mutex};
 
 use anyhow::{Context, Result, ensure};
 use bytes::Bytes;
-use meridian_model::{Buckets, Position, Timeline};
+use meridian_model::{Buckets, Position};
 
 use super::{BackupSummary, Location};
 use crate::archive::blob_store::{BlobStore, damaged};
@@ -26,10 +26,6 @@ pub(super) struct SavedShard {
     /// The first position whose state it has, and the one that it is saved through.
     pub(super) start: Position,
     pub(super) end: Position,
-    /// That of `end`.
-    pub(super) timeline: Timeline,
-    /// Of its whole history. A shard that a reshard built from trimmed ones has none.
-    pub(super) has_checksum: bool,
     pub(super) objects: Vec<Arc<ObjectMeta>>,
     /// That of the last manifest that was read. Any has all the marks through `end`.
     pub(super) dates: Mutex<DateIndex>,
@@ -75,8 +71,6 @@ impl SavedShard {
             buckets,
             start: forgotten.through,
             end,
-            timeline: mark.hash.timeline,
-            has_checksum: !forgotten.is_uncounted,
             objects,
             dates: dates.into(),
             is_readable_in_place: true,

@@ -1,6 +1,10 @@
 //! `source.json`, which begins a backup, and `backup.json`, whose presence makes it complete.
+//!
+//! Release 0.2.0 could go on from another branch of the log, or from other shards, and the result can
+//! have the very bytes of a sound backup. So **a folder that it has written to is never extended, and
+//! is restored only on an operator's word.**
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Result, bail, ensure};
 use bytes::Bytes;
 use meridian_model::{Attributes, Caveats, ClusterId, Date, LogId, Position};
 use serde::{Deserialize, Serialize};
@@ -15,6 +19,7 @@ pub(super) const SOURCE_FILE: &str = "source.json";
 
 /// What all the runs into one folder have in common.
 #[derive(Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
 pub struct BackupSource {
     pub cluster: ClusterId,
     pub log: Option<LogId>,
@@ -27,6 +32,10 @@ impl BackupSource {
     pub fn begin(self, location: &Location) -> Result<Option<BackupSummary>> {
         let last = BackupSummary::read(location)?;
         let owner = match &last {
+            Some(last) if last.needs_vouch(location)? => bail!(
+                "{location} is not extended, since release 0.2.0 wrote to it, or it has lost its \
+                 {SOURCE_FILE}: keep it, and use a new folder"
+            ),
             Some(last) => last.source(),
             None => self.propose(location).with_context(|| location.to_string())?,
         };
@@ -73,7 +82,7 @@ pub struct BackupSummary {
     /// The cluster lost the write at this position, and release 0.2.0 went on adding to the backup.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub mixed_after: Option<Position>,
-    /// Nothing shows that release 0.2.0 can have spoiled it. That release drops this as it runs.
+    /// Every run sets this, but for one of release 0.2.0, which drops it.
     #[serde(default)]
     pub is_verified: bool,
     /// As of the last run. Release 0.2.0 kept none.
@@ -109,8 +118,15 @@ impl BackupSummary {
         Ok(summary)
     }
 
-    fn source(&self) -> BackupSource {
+    pub fn source(&self) -> BackupSource {
         BackupSource { cluster: self.cluster, log: self.log, shards: self.shards }
+    }
+
+    /// Release 0.2.0 wrote no `source.json`, and no later one adds that to a finished backup. Release
+    /// 0.3.0 did set `is_verified` in such a folder, so that alone shows nothing.
+    pub(super) fn needs_vouch(&self, location: &Location) -> Result<bool> {
+        let began = location.read(SOURCE_FILE)?.and_then(|json| serde_json::from_slice(&json).ok());
+        Ok(!self.is_verified || began != Some(self.source()))
     }
 
     /// Never sets a backup back. Returns the summary that is there afterwards.

@@ -48,7 +48,8 @@ fn fold(number: u64, after: Position, buckets: Buckets) -> FeedBatch {
 
 /// The shards end their objects at different positions.
 fn write_backup(folder: &Path, shards: u16, folds: u64) -> Vec<Arc<dyn Store>> {
-    let location = Location::Folder(folder.into());
+    let (location, cluster) = (Location::Folder(folder.into()), ClusterId(1));
+    BackupSource { cluster, log: None, shards }.begin(&location).unwrap();
     let imported = (0..ENTITIES).map(|it| common::set(&key(it), "a", ValueRef::Boolean(true)));
     let imported = BTreeMap::from_iter(imported.map(|write| (write.entity, write.changes)));
     let write = |shard| {
@@ -66,14 +67,13 @@ fn write_backup(folder: &Path, shards: u16, folds: u64) -> Vec<Arc<dyn Store>> {
     };
     let stores = Vec::from_iter((0..shards).map(write));
     let (position, time) = (stores[0].saved().position, Some(Date::from_micros(10 * folds)));
-    let (cluster, attributes) = (ClusterId(1), Attributes::freight());
     let summary = BackupSummary {
         cluster,
         log: None,
         position,
         time,
         shards,
-        attributes,
+        attributes: Attributes::freight(),
         mixed_after: None,
         is_verified: true,
         caveats: Default::default(),
@@ -223,7 +223,8 @@ fn a_check_finds_a_flipped_bit_in_any_file_and_any_file_that_is_missing() {
             assert!(check().is_err(), "byte {offset} of {}", path.display());
         }
         fs::remove_file(&path).unwrap();
-        assert!(open(folder.path()).is_err(), "without {}", path.display());
+        let restorable = open(folder.path()).and_then(|it| it.history(it.summary.position));
+        assert!(restorable.is_err(), "without {}", path.display());
         fs::write(&path, sound).unwrap();
     }
 }
@@ -310,7 +311,7 @@ fn a_backup_that_was_finished_with_other_shards_is_refused() {
             fs::rename(whole.path().join(&name), folder.path().join(name)).unwrap();
         }
         rewrite_summary(folder.path(), |summary| BackupSummary { shards: to, ..summary });
-        assert!(open(folder.path()).is_err(), "{from} to {to}");
+        assert!(open(folder.path()).and_then(|it| it.check(drop)).is_err(), "{from} to {to}");
     }
 }
 
@@ -415,61 +416,45 @@ fn a_backup_whose_keys_were_picked_for_their_buckets_is_sound() {
     open(folder.path()).unwrap().check(drop).unwrap();
 }
 
-/// Three trimmed shards, the first of which began as one of four. No fourth is left over.
-fn merged_backup(folder: &Path, entities: u64) -> Result<Backup> {
-    merged_backup_from(Position(1), folder, entities)
-}
-
-fn merged_backup_from(floor: Position, folder: &Path, entities: u64) -> Result<Backup> {
+/// Three shards, the first of which began as one of four. No fourth is left over.
+fn write_merged_backup(folder: &Path, floor: Position, entities: u64) {
     write_backup(folder, 3, 0);
     let spec = common::spec(StoreKind::Archive, Tuning::default());
     for (nth, of) in [(0, 4), (1, 3), (2, 3)] {
         let writes = (0..entities).map(|it| common::set(&key(it), "a", ValueRef::Boolean(true)));
         let writes = writes.filter(|it| Buckets::part(nth, of).holds(&it.entity));
-        let store = Location::Folder(folder.into()).shard(nth).open_archive(&spec)?;
-        let trimmed = FeedBatch { floor, ..FeedBatch::default() };
-        store.inherit(&trimmed, &Default::default());
+        let store = Location::Folder(folder.into()).shard(nth).open_archive(&spec).unwrap();
+        store.inherit(&FeedBatch { floor, ..FeedBatch::default() }, &Default::default());
         let entries = vec![common::entry(Position(1), writes.collect())];
-        store.apply(
-            FoldNumber(1),
-            &[FeedBatch { through: Position(1), entries, ..FeedBatch::default() }],
-        )?;
-        store.save()?;
+        let batch = FeedBatch { through: Position(1), entries, ..FeedBatch::default() };
+        store.apply(FoldNumber(1), &[batch]).unwrap();
+        store.save().unwrap();
     }
     rewrite_summary(folder, |it| BackupSummary { position: Position(1), ..it });
-    open(folder)
+}
+
+/// Makes the folder one that release 0.2.0 began, and that it or release 0.3.0 last extended.
+fn assert_refused_as_old(folder: &Path) {
+    fs::remove_file(folder.join(summary::SOURCE_FILE)).unwrap();
+    for is_verified in [false, true] {
+        rewrite_summary(folder, |it| BackupSummary { is_verified, ..it });
+        let mut backup = open(folder).unwrap();
+        let refusal = backup.check(drop).expect_err("it may have been spoiled");
+        assert!(format!("{refusal:#}").contains("--vouch"), "{refusal:#}");
+        let source = backup.summary.source();
+        assert!(source.begin(&Location::Folder(folder.into())).is_err(), "it was extended");
+        backup.vouch();
+        backup.check(drop).unwrap();
+    }
 }
 
 #[test]
-fn a_merge_that_left_no_shard_over_is_found_unless_this_build_began_the_backup() {
-    let folder = tempfile::tempdir().unwrap();
-    let refusal = merged_backup(folder.path(), 1_000).err().expect("it lacks entities");
-    assert!(refusal.to_string().contains("was begun before"), "{refusal}");
-    fs::write(folder.path().join(summary::SOURCE_FILE), "{}").unwrap();
-    open(folder.path()).unwrap();
-}
-
-/// As if release 0.2.0 had finished the last run.
-fn check_unverified(folder: &Path) -> Result<()> {
-    rewrite_summary(folder, |it| BackupSummary { is_verified: false, ..it });
-    open(folder)?.check(drop)
-}
-
-#[test]
-fn so_is_one_of_a_few_entities() {
-    let folder = tempfile::tempdir().unwrap();
-    merged_backup(folder.path(), 60).unwrap();
-    let refusal = check_unverified(folder.path()).expect_err("it lacks entities");
-    assert!(refusal.to_string().contains("unverified"), "{refusal}");
-}
-
-// Known issue: resumed-backup-drops-a-shard.
-#[test]
-#[should_panic(expected = "it lacks entities")]
-fn and_one_whose_shards_were_all_begun_before_the_reshard() {
-    let folder = tempfile::tempdir().unwrap();
-    merged_backup_from(Position::ZERO, folder.path(), 60).unwrap();
-    assert!(check_unverified(folder.path()).is_err(), "it lacks entities");
+fn an_old_backup_that_was_finished_after_a_merge_of_shards_is_refused() {
+    for (floor, entities) in [(1, 1_000), (1, 60), (0, 60)] {
+        let folder = tempfile::tempdir().unwrap();
+        write_merged_backup(folder.path(), Position(floor), entities);
+        assert_refused_as_old(folder.path());
+    }
 }
 
 /// Saves one more fold, of the timeline with this number.
@@ -480,42 +465,28 @@ fn extend_on(timeline: u64, store: &dyn Store, number: u64) {
     store.save().unwrap();
 }
 
-/// Checks a backup that release 0.2.0 extended after its cluster had been put back.
-fn check_mixed(has_checksum: bool) -> Result<()> {
-    let [backup, cluster] = [(); 2].map(|()| tempfile::tempdir().unwrap());
-    let [to, from] = [&backup, &cluster].map(|it| {
-        write_backup(it.path(), 1, 2);
-        Location::Folder(it.path().into()).shard(0)
-    });
-    let shard = to.open_archive(&spec(0, 1)).unwrap();
-    let floor = Position((!has_checksum).into());
-    let (after, through) = (shard.applied().position, shard.applied().position);
-    let span = FeedBatch { after, through, floor, ..FeedBatch::default() };
-    shard.inherit(&span, &Default::default());
-    extend_on(1, &shard, 3);
-    let (log, position) = (Some(LogId(1)), Position(3_040));
-    rewrite_summary(backup.path(), |it| BackupSummary { log, position, ..it });
-    check_unverified(backup.path()).expect("one timeline is one branch");
-
-    let donor = from.open_archive(&spec(0, 1)).unwrap();
-    extend_on(2, &donor, 4);
-    Arc::make_mut(&mut crate::lock(&donor.live).saved).forgotten.is_uncounted = true;
-    pull(&donor, &to).unwrap();
-    rewrite_summary(backup.path(), |it| BackupSummary { position: Position(4_040), ..it });
-    check_unverified(backup.path())
-}
-
 #[test]
-fn a_check_finds_that_a_shard_with_no_checksum_was_extended_from_another_branch() {
-    let refusal = check_mixed(false).expect_err("it mixes two branches");
-    assert!(refusal.to_string().contains("unverified"), "{refusal}");
-}
+fn an_old_backup_that_was_extended_from_another_branch_is_refused() {
+    for floor in [0, 1].map(Position) {
+        let [backup, cluster] = [(); 2].map(|()| tempfile::tempdir().unwrap());
+        let [to, from] = [&backup, &cluster].map(|it| {
+            write_backup(it.path(), 1, 2);
+            Location::Folder(it.path().into()).shard(0)
+        });
+        let shard = to.open_archive(&spec(0, 1)).unwrap();
+        let (after, through) = (shard.applied().position, shard.applied().position);
+        let span = FeedBatch { after, through, floor, ..FeedBatch::default() };
+        shard.inherit(&span, &Default::default());
+        extend_on(1, &shard, 3);
 
-// Known issue: old-mixed-backup-passes-check.
-#[test]
-#[should_panic(expected = "it mixes two branches")]
-fn so_it_does_if_the_backup_began_before_the_reshard() {
-    assert!(check_mixed(true).is_err(), "it mixes two branches");
+        let donor = from.open_archive(&spec(0, 1)).unwrap();
+        extend_on(2, &donor, 4);
+        Arc::make_mut(&mut crate::lock(&donor.live).saved).forgotten.is_uncounted = true;
+        pull(&donor, &to).unwrap();
+        let (log, position) = (Some(LogId(1)), Position(4_040));
+        rewrite_summary(backup.path(), |it| BackupSummary { log, position, ..it });
+        assert_refused_as_old(backup.path());
+    }
 }
 
 #[test]
@@ -551,4 +522,16 @@ fn no_id_runs_again_however_many_names_have_written_since() {
     let former = open(folder.path()).unwrap().former_log(through).unwrap();
     let ids = [id("silent", 1), id("steady", 9), id("steady", 10)];
     assert_eq!(ids.map(|id| former.may_have_run(&id)), [true, true, false]);
+}
+
+#[test]
+fn no_id_runs_again_if_a_write_was_archived_without_its_id() {
+    let folder = tempfile::tempdir().unwrap();
+    let store = write_backup(folder.path(), 1, 1).remove(0);
+    let undated = FeedBatch { date: None, ..fold(2, Position(1_040), Buckets::ALL) };
+    store.apply(FoldNumber(2), &[undated]).unwrap();
+    store.save().unwrap();
+    let backup = open(folder.path()).unwrap();
+    let lacks_names = |through| backup.former_log(Position(through)).unwrap().lacks_names;
+    assert_eq!([1_040, 2_040].map(lacks_names), [false, true]);
 }

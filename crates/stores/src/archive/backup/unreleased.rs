@@ -102,7 +102,7 @@ pub(super) fn open(location: &Location) -> Result<Option<Backup>> {
         is_verified: true,
         caveats: Default::default(),
     };
-    Ok(Some(Backup { summary, shards }))
+    Ok(Some(Backup { summary, needs_vouch: false, shards }))
 }
 
 fn open_shard(location: &Location, buckets: Buckets) -> Result<SavedShard> {
@@ -130,8 +130,6 @@ fn open_shard(location: &Location, buckets: Buckets) -> Result<SavedShard> {
         buckets,
         start: Position::ZERO,
         end: manifest.saved.position,
-        timeline: Default::default(),
-        has_checksum: true,
         objects: objects.into_iter().chain(manifest.objects).map(convert).collect(),
         dates: Default::default(),
         is_readable_in_place: false,
