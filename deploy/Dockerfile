@@ -14,8 +14,8 @@ ARG MERIDIAN_COMMIT
 RUN cargo build --profile dist --locked && strip --strip-debug target/dist/meridian
 
 FROM debian:bookworm-slim
-# The roots are for an archive on S3.
-RUN apt-get update && apt-get install --yes --no-install-recommends ca-certificates \
+# The roots are for S3 and PostgreSQL, and OpenSSL is for PostgreSQL.
+RUN apt-get update && apt-get install --yes --no-install-recommends ca-certificates libssl3 \
  && rm -r /var/lib/apt/lists/* \
  && install -d -o 10001 -g 10001 /data
 COPY --from=build /src/target/dist/meridian /usr/local/bin/

@@ -343,9 +343,10 @@ def test_it_holds_what_postgresql_cannot_spell(small, tables, stack, tmp_path):
 def test_it_checks_the_servers_certificate_and_whose_tables_they_are(
     small, tables, stack, tmp_path
 ):
-    url, trust = f"{tables.url}?sslmode=require", {"SSL_CERT_FILE": str(tables.postgres.authority)}
+    url = f"{tables.url}?sslmode=verify-full"
+    trust = {"SSL_CERT_FILE": str(tables.postgres.authority)}
     wary = small(tmp_path / "wary", stack, url).found().grow()
-    wary.sql[0].until_logged("UnknownIssuer")
+    wary.sql[0].until_logged("certificate verify failed")
     assert wary.client().write(update("unharmed").set(n=1))
 
     first = small(tmp_path / "first", stack, url, trust).found().grow()
@@ -377,11 +378,11 @@ def test_a_url_may_name_certificates_as_for_psql(small, tables, stack, tmp_path)
     misnamed = cluster.add(
         "misnamed", roles=["kv/0"], postgres=url.replace("127.0.0.1", "localhost")
     )
-    plain = cluster.add("plain", roles=["kv/0"], postgres=url.replace("verify-full", "prefer"))
+    typo = cluster.add("typo", roles=["kv/0"], postgres=url.replace("verify-full", "verify_full"))
     cluster.describe(cluster.nodes)
     cluster.main.restart()
-    stack.enter_context(misnamed).until_logged("not valid for name")
-    assert stack.enter_context(plain).child.wait(60) == 1 and plain.logged("sslmode=verify-full")
+    stack.enter_context(misnamed).until_logged("hostname mismatch")
+    assert stack.enter_context(typo).child.wait(60) == 1 and typo.logged("sslmode must be")
 
 
 def test_it_works_through_pgbouncer_and_notices_a_dropped_schema(small, tables, stack, tmp_path):

@@ -1,38 +1,36 @@
-//! Reads a URL as libpq does, where the library does not: its TLS parameters, and a timeout that
-//! covers each host's whole handshake.
+//! Reads a URL as libpq does, where the library does not: its TLS parameters, and a timeout for each
+//! address of each host, which covers the whole handshake.
 
 use std::io;
-use std::net::IpAddr;
-use std::path::PathBuf;
+use std::net::{IpAddr, ToSocketAddrs};
 use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
 use percent_encoding::percent_decode_str;
-use rustls::pki_types::pem::PemObject;
-use rustls::pki_types::{CertificateDer, PrivateKeyDer};
-use rustls::{ClientConfig, RootCertStore};
 use tokio::task::AbortHandle;
 use tokio::time::timeout;
 use tokio_postgres::config::{Host, SslMode};
 use tokio_postgres::{Client, Config, NoTls};
-use tokio_postgres_rustls::MakeRustlsConnect;
+
+use super::tls::{TlsMode, TlsSettings};
 
 /// How long a server may be silent, unless the URL sets a timeout.
 const TIMEOUT: Duration = Duration::from_secs(20);
 
+const TLS_ADVICE: &str = "this link needs TLS and a certificate that the node trusts; name its \
+    authority in the URL's sslrootcert, or add sslmode=disable to send everything in clear";
+
 /// One of a URL's hosts.
 pub(super) struct PgHost {
     config: Config,
-    tls: TlsFiles,
+    tls: TlsSettings,
 }
 
-/// They are read for each connection, so they can be replaced while a node runs.
-#[derive(Clone, Debug, Default, PartialEq)]
-struct TlsFiles {
-    roots: Option<PathBuf>,
-    certificate: Option<PathBuf>,
-    key: Option<PathBuf>,
+/// A host at one of its addresses, or at its Unix socket.
+pub(super) struct PgEndpoint {
+    config: Config,
+    tls: TlsSettings,
 }
 
 /// Drives a client's socket. Dropping it closes that.
@@ -46,20 +44,19 @@ impl Drop for SocketTask {
 
 pub(super) struct PgUrl {
     pub config: Config,
-    tls: TlsFiles,
+    tls: TlsSettings,
 }
 
 impl PgUrl {
     pub(super) fn parse(url: &str) -> Result<Self> {
         let (base, query) = url.split_once('?').unwrap_or((url, ""));
-        let (mut tls, mut kept) = (TlsFiles::default(), Vec::new());
+        let (mut tls, mut kept) = (TlsSettings::default(), Vec::new());
+        let mut trusts_system = false;
         for parameter in query.split_terminator('&') {
             let (name, value) = parameter.split_once('=').unwrap_or_default();
             match (name, &*percent_decode_str(value).decode_utf8()?) {
-                // Here `require` checks the certificate and its name too.
-                ("sslmode", "verify-ca" | "verify-full") | ("sslrootcert", "system") => {
-                    kept.push("sslmode=require");
-                }
+                ("sslmode", mode) => tls.mode = Some(TlsMode::parse(mode)?),
+                ("sslrootcert", "system") => trusts_system = true,
                 ("sslrootcert", path) => tls.roots = Some(path.into()),
                 ("sslcert", path) => tls.certificate = Some(path.into()),
                 ("sslkey", path) => tls.key = Some(path.into()),
@@ -68,10 +65,15 @@ impl PgUrl {
         }
         let config: Config = format!("{base}?{}", kept.join("&")).trim_end_matches('?').parse()?;
         ensure!(tls.certificate.is_some() == tls.key.is_some(), "give both sslcert and sslkey");
-        ensure!(
-            config.get_ssl_mode() == SslMode::Require || tls == TlsFiles::default(),
-            "certificates are used only with sslmode=verify-full, verify-ca or require"
-        );
+        // The library reads the mode itself from a list of `keyword=value`.
+        match config.get_ssl_mode() {
+            SslMode::Disable => tls.mode = Some(TlsMode::Disable),
+            SslMode::Require => tls.mode = Some(TlsMode::Require),
+            _ => {}
+        }
+        if trusts_system && tls.mode != Some(TlsMode::Disable) {
+            tls.mode = Some(TlsMode::VerifyFull);
+        }
         Ok(Self { config, tls })
     }
 
@@ -87,7 +89,8 @@ impl PgUrl {
             match names.get(nth) {
                 Some(Host::Tcp(name)) => config.host(name),
                 Some(Host::Unix(folder)) => config.host_path(folder),
-                None => &mut config,
+                // The library starts TLS only with a host that has a name.
+                None => config.host(addresses[nth].to_string()),
             };
             if let Some(address) = addresses.get(nth) {
                 config.hostaddr(*address);
@@ -112,7 +115,6 @@ fn without_hosts(all: &Config) -> Config {
     all.get_keepalives_interval().map(|it| config.keepalives_interval(it));
     all.get_keepalives_retries().map(|it| config.keepalives_retries(it));
     config
-        .ssl_mode(all.get_ssl_mode())
         .ssl_negotiation(all.get_ssl_negotiation())
         .channel_binding(all.get_channel_binding())
         .target_session_attrs(all.get_target_session_attrs())
@@ -124,10 +126,6 @@ fn without_hosts(all: &Config) -> Config {
 }
 
 impl PgHost {
-    pub(super) fn timeout(&self) -> Duration {
-        self.config.get_connect_timeout().copied().unwrap_or(TIMEOUT)
-    }
-
     /// Whether each machine takes its name to mean itself.
     pub(super) fn is_loopback(&self) -> bool {
         let is_loopback = |host: &Host| match host {
@@ -140,47 +138,92 @@ impl PgHost {
         address.map_or_else(|| self.config.get_hosts().iter().any(is_loopback), IpAddr::is_loopback)
     }
 
+    /// Looks its name up, which blocks. The endpoints are in the order in which to try them.
+    pub(super) fn endpoints(&self) -> Result<Vec<PgEndpoint>> {
+        let endpoint = |config| PgEndpoint { config, tls: self.tls.clone() };
+        let ([Host::Tcp(name)], []) = (self.config.get_hosts(), self.config.get_hostaddrs()) else {
+            return Ok(vec![endpoint(self.config.clone())]);
+        };
+        let found =
+            (&**name, 0).to_socket_addrs().with_context(|| format!("cannot find {name}"))?;
+        Ok(found.map(|it| endpoint(self.config.clone().hostaddr(it.ip()).clone())).collect())
+    }
+}
+
+impl PgEndpoint {
+    pub(super) fn timeout(&self) -> Duration {
+        self.config.get_connect_timeout().copied().unwrap_or(TIMEOUT)
+    }
+
     pub(super) fn names_schema(&self) -> bool {
         self.config.get_options().is_some_and(|it| it.contains("search_path"))
     }
 
+    fn tls_mode(&self) -> TlsMode {
+        self.tls.mode_for(self.config.get_hostaddrs().first().copied())
+    }
+
     pub(super) async fn connect(&self) -> Result<(Client, SocketTask)> {
+        let mode = self.tls_mode();
         let connect = async {
-            if self.config.get_ssl_mode() == SslMode::Require {
-                let (client, socket) = self.config.connect(self.tls.connector()?).await?;
-                Ok((client, SocketTask(tokio::spawn(socket).abort_handle())))
-            } else {
-                let (client, socket) = self.config.connect(NoTls).await?;
-                Ok((client, SocketTask(tokio::spawn(socket).abort_handle())))
+            match self.connect_with(mode).await {
+                // A server may offer TLS, and yet admit this user only without it.
+                Err(error) if mode == TlsMode::Prefer => {
+                    self.connect_with(TlsMode::Disable).await.map_err(|_| error)
+                }
+                Err(error) if self.tls.mode != Some(mode) && is_about_tls(&error) => {
+                    Err(error.context(TLS_ADVICE))
+                }
+                outcome => outcome,
             }
         };
-        timeout(self.timeout(), connect).await.map_err(io::Error::from)?
+        timeout(self.timeout(), Box::pin(connect)).await.map_err(io::Error::from)?
+    }
+
+    async fn connect_with(&self, mode: TlsMode) -> Result<(Client, SocketTask)> {
+        let mut config = self.config.clone();
+        config.ssl_mode(mode.negotiation());
+        if mode == TlsMode::Disable {
+            let (client, socket) = config.connect(NoTls).await?;
+            Ok((client, SocketTask(tokio::spawn(socket).abort_handle())))
+        } else {
+            let (client, socket) = config.connect(self.tls.connector(mode)?).await?;
+            Ok((client, SocketTask(tokio::spawn(socket).abort_handle())))
+        }
     }
 }
 
-impl TlsFiles {
-    fn connector(&self) -> Result<MakeRustlsConnect> {
-        let mut roots = RootCertStore::empty();
-        roots.add_parsable_certificates(match &self.roots {
-            Some(file) => certificates(file).context("cannot read sslrootcert")?,
-            None => rustls_native_certs::load_native_certs().certs,
-        });
-        ensure!(!roots.is_empty(), "no certificate is trusted; name a file of them in sslrootcert");
-        #[expect(deprecated, reason = "its successor is a much larger build")]
-        let provider = rustls::crypto::ring::default_provider();
-        let builder = ClientConfig::builder_with_provider(provider.into())
-            .with_safe_default_protocol_versions()?
-            .with_root_certificates(roots);
-        Ok(MakeRustlsConnect::new(match (&self.certificate, &self.key) {
-            (Some(certificate), Some(key)) => builder.with_client_auth_cert(
-                certificates(certificate).context("cannot read sslcert")?,
-                PrivateKeyDer::from_pem_file(key).ok().context("cannot read a key from sslkey")?,
-            )?,
-            _ => builder.with_no_client_auth(),
-        }))
-    }
+/// The library tells its kinds of error apart only in their text.
+fn is_about_tls(error: &anyhow::Error) -> bool {
+    error.to_string().contains("TLS")
 }
 
-fn certificates(file: &PathBuf) -> Result<Vec<CertificateDer<'static>>> {
-    Ok(CertificateDer::pem_file_iter(file)?.collect::<Result<_, _>>()?)
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_link_that_leaves_the_machine_is_plain_only_if_its_url_says_so() {
+        use TlsMode::{Disable, Prefer, Require, VerifyCa, VerifyFull};
+        for (url, expected) in [
+            ("postgres://192.0.2.1/db", VerifyFull),
+            ("postgres://[2001:db8::1]/db", VerifyFull),
+            ("postgres://localhost/db?hostaddr=192.0.2.1", VerifyFull),
+            ("postgres://192.0.2.1/db?sslmode=allow", Require),
+            ("postgres://192.0.2.1/db?sslmode=prefer", Require),
+            ("postgres://192.0.2.1/db?sslmode=require", Require),
+            ("postgres://192.0.2.1/db?sslmode=require&sslrootcert=system", VerifyFull),
+            ("postgres://192.0.2.1/db?sslmode=verify-ca", VerifyFull),
+            ("postgres://192.0.2.1/db?sslmode=verify-ca&sslrootcert=ca.pem", VerifyCa),
+            ("postgres://192.0.2.1/db?sslmode=disable", Disable),
+            ("host=192.0.2.1", VerifyFull),
+            ("host=192.0.2.1 sslmode=disable", Disable),
+            ("postgres://127.0.0.1/db", Prefer),
+            ("postgres://[::1]/db", Prefer),
+            ("postgres://%2Frun%2Fpostgresql/db?sslmode=require", Disable),
+        ] {
+            let endpoints = PgUrl::parse(url).unwrap().hosts().unwrap()[0].endpoints().unwrap();
+            assert_eq!(endpoints[0].tls_mode(), expected, "{url}");
+        }
+    }
 }

@@ -10,21 +10,24 @@ use std::time::Duration;
 
 use anyhow::anyhow;
 use futures_util::TryStreamExt;
+use itertools::Itertools;
 use tokio::runtime::{Builder, Runtime};
 use tokio_postgres::types::ToSql;
 use tokio_postgres::{Client, Row, RowStream, Statement};
 
-use super::address::{PgHost, SocketTask};
+use super::address::{PgEndpoint, PgHost, SocketTask};
 use super::row::column;
 use crate::{Result, StoreError, lock};
 
 /// The URL's own options override these. A statement is planned once, perhaps while the table is
 /// empty, so it must use the indexes whatever the statistics say. Some statements read a whole
-/// shard, so none has a time limit.
+/// shard, and a seeding writes one in a transaction, so the server's time limits are all off.
 /// They are not sent as startup options, which PgBouncer refuses.
 const DEFAULTS: &str = "SELECT set_config(name, wanted, false) FROM pg_settings JOIN (VALUES
         ('search_path', 'meridian'), ('client_min_messages', 'warning'), ('jit', 'off'),
-        ('statement_timeout', '0'), ('enable_seqscan', 'off'), ('enable_hashjoin', 'off'),
+        ('statement_timeout', '0'), ('transaction_timeout', '0'), ('lock_timeout', '0'),
+        ('idle_session_timeout', '0'), ('idle_in_transaction_session_timeout', '0'),
+        ('enable_seqscan', 'off'), ('enable_hashjoin', 'off'),
         ('enable_mergejoin', 'off'), ('enable_bitmapscan', 'off')
     ) AS defaults (name, wanted) USING (name) WHERE source <> 'client'";
 
@@ -51,7 +54,7 @@ pub(crate) type Params<'a> = &'a [&'a (dyn ToSql + Sync)];
 /// Dropping it closes the socket, which rolls back whatever was not committed.
 pub(crate) struct PgConnection {
     client: Client,
-    pub(super) host: Arc<PgHost>,
+    pub(super) host: Arc<PgEndpoint>,
     _socket: SocketTask,
     prepared: BTreeMap<&'static str, Statement>,
     /// The id of the server's process that has this session's settings.
@@ -61,24 +64,30 @@ pub(crate) struct PgConnection {
 /// A stream of rows, with backpressure on the server.
 pub(crate) struct PgRows {
     rows: Pin<Box<RowStream>>,
-    host: Arc<PgHost>,
+    host: Arc<PgEndpoint>,
     backend: i32,
 }
 
 impl PgConnection {
-    /// Connects to the first of the hosts that will have it.
+    /// Connects to the first address of the first of the hosts that will have it.
     pub(super) fn open(hosts: &[Arc<PgHost>]) -> Result<Self> {
         let mut failures = Vec::new();
-        for host in hosts.iter().cloned() {
-            match block_on(host.connect()) {
-                Ok((client, _socket)) => {
-                    let prepared = BTreeMap::new();
-                    return Self { client, host, _socket, prepared, backend: 0 }.set_up();
-                }
+        for endpoint in hosts.iter().map(|host| host.endpoints()).flatten_ok() {
+            match endpoint.and_then(|it| Self::connect(Arc::new(it))) {
+                Ok(conn) => return conn.set_up(),
                 Err(error) => failures.push(format!("{error:#}")),
             }
         }
         Err(unreachable(anyhow!(failures.join("; "))))
+    }
+
+    pub(super) fn open_at(host: &Arc<PgEndpoint>) -> Result<Self> {
+        Self::connect(Arc::clone(host)).map_err(unreachable)?.set_up()
+    }
+
+    fn connect(host: Arc<PgEndpoint>) -> anyhow::Result<Self> {
+        let (client, _socket) = block_on(host.connect())?;
+        Ok(Self { client, host, _socket, prepared: BTreeMap::new(), backend: 0 })
     }
 
     fn set_up(mut self) -> Result<Self> {
@@ -148,7 +157,7 @@ impl Iterator for PgRows {
 }
 
 fn wait<T>(
-    host: &PgHost,
+    host: &PgEndpoint,
     backend: i32,
     request: impl Future<Output = Result<T, tokio_postgres::Error>>,
 ) -> Result<T> {

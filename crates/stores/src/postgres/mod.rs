@@ -24,6 +24,7 @@ mod read;
 mod row;
 mod store;
 mod subscribers;
+mod tls;
 mod write;
 
 use std::path::Path;

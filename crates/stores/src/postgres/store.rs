@@ -10,7 +10,7 @@ use meridian_model::{FoldNumber, Position};
 use meridian_protocol::records::{FeedBatch, Watermark};
 
 use super::PgLease;
-use super::address::PgHost;
+use super::address::PgEndpoint;
 use super::connection::{PgConnection, idle_pool};
 use super::read::{self, PgSnapshot};
 use super::write::PgWriter;
@@ -31,7 +31,7 @@ pub(crate) struct Postgres {
     /// Never more than have been in use at once, which the job classes limit.
     idle: Arc<Mutex<Vec<PgConnection>>>,
     /// The writer's. Any other of the URL's may be a former primary, with older rows.
-    host: Arc<PgHost>,
+    host: Arc<PgEndpoint>,
     staging: Mutex<Option<StagingStore>>,
     staging_folder: PathBuf,
 }
@@ -57,7 +57,7 @@ impl Postgres {
     }
 
     fn connect(&self) -> Result<PgConnection> {
-        PgConnection::open(std::slice::from_ref(&self.host))
+        PgConnection::open_at(&self.host)
     }
 
     fn snapshot(&self, conn: PgConnection) -> Result<PgSnapshot> {

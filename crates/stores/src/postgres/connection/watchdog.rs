@@ -9,7 +9,7 @@ use anyhow::{Result, anyhow};
 use tokio::time::{sleep, timeout};
 use tokio_postgres::types::Type;
 
-use crate::postgres::address::PgHost;
+use crate::postgres::address::PgEndpoint;
 
 /// An aggregate gives a row even if the backend has gone. Inside a transaction, it may be reading a
 /// large statement from a slow link, so it has as long as the server gives a silent writer.
@@ -23,7 +23,7 @@ const ACTIVITY: &str = "SELECT
     FROM pg_stat_activity WHERE pid = $1";
 
 /// Waits until a backend is not worth waiting for, and says why.
-pub(super) async fn hung(host: &PgHost, backend: i32) -> anyhow::Error {
+pub(super) async fn hung(host: &PgEndpoint, backend: i32) -> anyhow::Error {
     let mut was_idle = false;
     loop {
         sleep(host.timeout()).await;
@@ -40,7 +40,7 @@ pub(super) async fn hung(host: &PgHost, backend: i32) -> anyhow::Error {
 
 /// Whether the backend is known to have gone, or to be waiting for its client or for nobody. Fails if
 /// the server is frozen, and takes even a refusal for life.
-async fn is_idle(host: &PgHost, backend: i32) -> Result<bool> {
+async fn is_idle(host: &PgEndpoint, backend: i32) -> Result<bool> {
     let is_timeout = |error: &io::Error| error.kind() == io::ErrorKind::TimedOut;
     let (client, _socket) = match host.connect().await {
         Ok(connection) => connection,
