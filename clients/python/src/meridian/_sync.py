@@ -86,7 +86,8 @@ class Client(Core[httpx.Client, threading.Semaphore]):
         """Runs `body`, and atomically commits what it wrote if nothing it read has changed since.
 
         After a conflict it is run again on fresh values, so it should have no other side effects.
-        If it raises, nothing is written. Raises `Contended` if it runs out of attempts or of time.
+        If it raises, nothing is written. Raises `Contended` if it runs out of attempts or of time,
+        and `TypeError` if `body` returns an awaitable or an iterator, whose work is yet to be done.
 
         A run that only reads, or that raises, is checked too: it is run again if it has missed a
         write that was acked before this call. With `recent` it is not, and so waits for no other

@@ -20,7 +20,7 @@ import copy
 import threading
 import time
 from collections import deque
-from collections.abc import Callable, Iterable, Iterator
+from collections.abc import AsyncIterator, Awaitable, Callable, Coroutine, Iterable, Iterator
 from contextlib import contextmanager
 from contextvars import ContextVar
 from dataclasses import dataclass, field, replace
@@ -73,6 +73,18 @@ def require_outside_transaction() -> None:
         raise Invalid(
             "a transaction does not protect the client's search or scan, so its hits may have "
             "changed by the commit; use the attempt's own `search`, or pass unchecked=True"
+        )
+
+
+def _require_finished(value: object) -> None:
+    """Calling a coroutine or a generator runs none of it, so its writes would be left out."""
+    if isinstance(value, Awaitable | Iterator | AsyncIterator):
+        if isinstance(value, Coroutine):
+            value.close()
+        raise TypeError(
+            f"the transaction's function returned an object of type {type(value).__name__}, which "
+            "has yet to run, so nothing was written; await it with an `AsyncClient`, or return a "
+            "list in place of an iterator"
         )
 
 
@@ -359,6 +371,7 @@ class BaseAttempt:
 
     def _finish(self, value: T) -> Steps[Transacted[T] | None]:
         """Commits the run that returned `value`. `None` if there is to be another."""
+        _require_finished(value)
         try:
             yield from self._take_pending()
         except Error as error:
