@@ -19,9 +19,18 @@ from ._core import (
     page_fields,
     search_fields,
 )
-from ._errors import Invalid
 from ._forgotten import StreamSearch
-from ._resend import TOO_MANY_CALLS, Answer, Broken, PreparedRequest, Send, Steps, Written
+from ._resend import (
+    TOO_MANY_CALLS,
+    Answer,
+    Broken,
+    PreparedRequest,
+    Send,
+    StepResult,
+    Steps,
+    Written,
+    resume,
+)
 from ._search import EntityPage, Where
 from ._transact import BaseAttempt, require_outside_transaction
 from ._types import Change, Event, Outcome, Page, Snapshot, T, Transacted, Value
@@ -271,17 +280,21 @@ class Client(Core[httpx.Client, threading.Semaphore]):
             time.sleep(cursor.ended())
 
     def _run(self, steps: Steps[T]) -> T:
-        result: Answer | Broken | None = None
+        result: StepResult = None
         while True:
             try:
-                step = steps.send(result)
+                step = resume(steps, result)
             except StopIteration as end:
                 value: T = end.value
                 return value
-            if isinstance(step, Send):
-                result = self._send(step)
-            else:
-                time.sleep(step)
+            try:
+                if isinstance(step, Send):
+                    result = self._send(step)
+                else:
+                    result = None
+                    time.sleep(step)
+            except Exception as error:
+                result = error
 
     def _send(self, send: Send) -> Answer | Broken:
         if not self._state.permits.acquire(timeout=send.deadline - time.monotonic()):
@@ -290,8 +303,6 @@ class Client(Core[httpx.Client, threading.Semaphore]):
             return answered(self._state.http.request(**send.request()))
         except TRANSPORT_ERRORS as error:
             return broken(error)
-        except Invalid as error:
-            return Broken(str(error), may_have_arrived=False, is_invalid=True)
         finally:
             self._state.permits.release()
 
