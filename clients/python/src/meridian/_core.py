@@ -6,15 +6,16 @@ import json
 import os
 import re
 import ssl
-from collections.abc import Iterable, Mapping, Sequence
+from collections.abc import Iterable, Sequence
 from dataclasses import dataclass
 from datetime import UTC, datetime
 from typing import Any, Generic, Self, TypeVar
 
 import httpx
 
+from ._connections import AsyncConnections, Connections
 from ._errors import Invalid
-from ._resend import DIRECT_HEADER, REGION_HEADER, Answer, Broken, PreparedRequest, Writes, Written
+from ._resend import PreparedRequest, Writes, Written
 from ._search import EntityPage, Where, encode_where, parse_hits, parse_scan
 from ._session import Credentials, Session, this_process
 from ._types import (
@@ -28,24 +29,7 @@ from ._types import (
 )
 from ._updates import Condition, Update
 
-CALLS_AT_ONCE = 64
-"""Each takes a connection. Further calls wait for one, until their timeouts."""
-TRANSPORT_ERRORS = (httpx.RequestError, OSError)
-"""The HTTP library lets some of the socket's own errors through, such as a damaged TLS record."""
-
-Http = TypeVar("Http", httpx.Client, httpx.AsyncClient)
-Permits = TypeVar("Permits")
-
-
-def broken(error: Exception) -> Broken:
-    unsent = isinstance(error, httpx.ConnectError | httpx.ConnectTimeout)
-    timed_out = isinstance(error, httpx.TimeoutException)
-    return Broken(str(error) or type(error).__name__, not unsent, timed_out)
-
-
-def answered(response: httpx.Response) -> Answer:
-    region, is_direct = response.headers.get(REGION_HEADER), DIRECT_HEADER in response.headers
-    return Answer(response.status_code, response.content, region, is_direct)
+AnyConnections = TypeVar("AnyConnections", Connections, AsyncConnections)
 
 
 def claimed_holder(token: str) -> str | None:
@@ -97,15 +81,16 @@ def page_fields(
 
 
 @dataclass(frozen=True)
-class ProcessState(Generic[Http, Permits]):
+class ProcessState(Generic[AnyConnections]):
     """What a forked child must not share: it would repeat ids, and take others' answers."""
 
     session: Session
-    http: Http
-    permits: Permits
+    connections: AnyConnections
 
 
-class Core(Generic[Http, Permits]):
+class Core(Generic[AnyConnections]):
+    _connect: type[AnyConnections]
+
     def __init__(
         self,
         gateways: str | Sequence[str],
@@ -139,13 +124,15 @@ class Core(Generic[Http, Permits]):
         self._is_private = all(url.startswith("https://") for region in regions for url in region)
         if tls and not self._is_private:
             raise ValueError("with `tls`, every gateway must be https")
-        if tls and not isinstance(tls, ssl.SSLContext):
+        if not tls:
+            tls = httpx.create_ssl_context(trust_env=False)
+        elif not isinstance(tls, ssl.SSLContext):
             tls = ssl.create_default_context(cafile=tls)
         self._regions, self._label, self._tls = regions, label, tls
         self._timeout, self._attempts = timeout, attempts
         # An ancestor's state is kept, since closing its connections could disturb it.
-        self._states: dict[object, ProcessState[Http, Permits]] = {
-            this_process(): self._new_state({"content-type": "application/json"})
+        self._states: dict[object, ProcessState[AnyConnections]] = {
+            this_process(): self._new_state()
         }
         if token:
             self.set_token(token)
@@ -158,27 +145,17 @@ class Core(Generic[Http, Permits]):
         if not re.fullmatch(r"[!-~]+", token := token.strip()):
             raise ValueError("the token is malformed")
         headers = {"authorization": f"Bearer {token}"}
-        self._state.http.headers.update(headers)
         self._session.credentials = Credentials(claimed_holder(token), headers)
 
-    def _connect(self, **options: Any) -> tuple[Http, Permits]:
-        raise NotImplementedError
-
-    def _new_state(self, headers: Mapping[str, str]) -> ProcessState[Http, Permits]:
-        http, permits = self._connect(
-            verify=self._tls or True,
-            headers=headers,
-            limits=httpx.Limits(max_connections=None, max_keepalive_connections=CALLS_AT_ONCE),
-            trust_env=False,
-        )
-        return ProcessState(Session(self._regions, self._label), http, permits)
+    def _new_state(self) -> ProcessState[AnyConnections]:
+        return ProcessState(Session(self._regions, self._label), self._connect(self._tls))
 
     @property
-    def _state(self) -> ProcessState[Http, Permits]:
+    def _state(self) -> ProcessState[AnyConnections]:
         """A forked child gets its own, with its parent's token and bookmark."""
         if (process := this_process()) not in self._states:
             parent = list(self._states.values())[-1]
-            state = self._new_state(parent.http.headers)
+            state = self._new_state()
             state.session.absorb(parent.session.bookmark)
             state.session.credentials = parent.session.credentials
             self._states.setdefault(process, state)

@@ -1,36 +1,15 @@
 """The client that blocks."""
 
-import threading
 import time
 from collections.abc import Callable, Generator, Iterable, Iterator
 from contextlib import closing, suppress
 from datetime import datetime
 from typing import Any, Self
 
-import httpx
-
-from ._core import (
-    CALLS_AT_ONCE,
-    TRANSPORT_ERRORS,
-    Core,
-    answered,
-    broken,
-    listed,
-    page_fields,
-    search_fields,
-)
+from ._connections import TRANSPORT_ERRORS, Connections
+from ._core import Core, listed, page_fields, search_fields
 from ._forgotten import StreamSearch
-from ._resend import (
-    TOO_MANY_CALLS,
-    Answer,
-    Broken,
-    PreparedRequest,
-    Send,
-    StepResult,
-    Steps,
-    Written,
-    resume,
-)
+from ._resend import Answer, PreparedRequest, Send, StepResult, Steps, Written, resume
 from ._search import EntityPage, Where
 from ._transact import BaseAttempt, require_outside_transaction
 from ._types import Change, Event, Outcome, Page, Snapshot, T, Transacted, Value
@@ -38,7 +17,7 @@ from ._updates import Condition, Update
 from ._watch import Cursor
 
 
-class Client(Core[httpx.Client, threading.Semaphore]):
+class Client(Core[Connections]):
     """A connection to a cluster, which any number of threads or forked children may share.
 
     >>> with Client(["10.0.0.1:7400", "10.0.0.2:7400"]) as client:
@@ -46,11 +25,10 @@ class Client(Core[httpx.Client, threading.Semaphore]):
     ...     client.get("shipment/1")
     """
 
-    def _connect(self, **options: Any) -> tuple[httpx.Client, threading.Semaphore]:
-        return httpx.Client(**options), threading.Semaphore(CALLS_AT_ONCE)
+    _connect = Connections
 
     def close(self) -> None:
-        self._state.http.close()
+        self._state.connections.close()
 
     def __enter__(self) -> Self:
         return self
@@ -269,8 +247,12 @@ class Client(Core[httpx.Client, threading.Semaphore]):
         if after is None and not snapshot:
             self._run(cursor.find_present(self))
         while True:
-            request = self._state.http.stream("GET", **self._run(cursor.open(self)))
-            with suppress(*TRANSPORT_ERRORS), request as stream:
+            request, borrowed = self._run(cursor.open(self)), self._state.connections.borrow()
+            with (
+                suppress(*TRANSPORT_ERRORS),
+                borrowed as http,
+                http.stream("GET", **request) as stream,
+            ):
                 if stream.status_code != 200:
                     cursor.refused(Answer(stream.status_code, stream.read()))
                 else:
@@ -289,22 +271,12 @@ class Client(Core[httpx.Client, threading.Semaphore]):
                 return value
             try:
                 if isinstance(step, Send):
-                    result = self._send(step)
+                    result = self._state.connections.send(step)
                 else:
                     result = None
                     time.sleep(step)
             except Exception as error:
                 result = error
-
-    def _send(self, send: Send) -> Answer | Broken:
-        if not self._state.permits.acquire(timeout=send.deadline - time.monotonic()):
-            return TOO_MANY_CALLS
-        try:
-            return answered(self._state.http.request(**send.request()))
-        except TRANSPORT_ERRORS as error:
-            return broken(error)
-        finally:
-            self._state.permits.release()
 
 
 class Attempt(BaseAttempt):

@@ -122,7 +122,7 @@ class _View:
 
 
 class BaseAttempt:
-    def __init__(self, client: Core[Any, Any], recent: bool, pipelined: bool) -> None:
+    def __init__(self, client: Core[Any], recent: bool, pipelined: bool) -> None:
         self._client, self._recent, self._is_running = client, recent, False
         self._deadline = time.monotonic() + client._timeout
         self._runs, self._has_ended = 1, False

@@ -49,12 +49,12 @@ class Cursor:
         is_scanning = self._snapshot and self._after is None
         return 1 << min(self._failures, SNAPSHOT_DOUBLINGS) if is_scanning else 1
 
-    def find_present(self, client: Core[Any, Any]) -> Steps[None]:
+    def find_present(self, client: Core[Any]) -> Steps[None]:
         """Fixes the start before any stream, which may be lost before its first event."""
         self._after, self._anchor = yield from self._read_present(client)
         self._start = Progress(self._after)
 
-    def _read_present(self, client: Core[Any, Any]) -> Steps[tuple[int, str]]:
+    def _read_present(self, client: Core[Any]) -> Steps[tuple[int, str]]:
         """A recent position, and one bookmark that covers all of the client's and the anchor.
 
         Whoever may follow these keys may read this one.
@@ -71,7 +71,7 @@ class Cursor:
                 assert prepared._answer
                 return snapshot.position, prepared._answer["bookmark"]
 
-    def open(self, client: Core[Any, Any]) -> Steps[Json]:
+    def open(self, client: Core[Any]) -> Steps[Json]:
         """The request for the next stream."""
         self._bookmark = self._session.bookmark_with(self._anchor)
         if len(self._bookmark) > LONGEST_BOOKMARK:
