@@ -171,6 +171,8 @@ Triples are east / central / west, in ms. The least that physics allows a commit
 - [client-resends](client-resends.md): telling a slow gateway from a stopped one.
 - [hedged-calls](hedged-calls.md): a client goes round a stalled gateway within milliseconds.
 - [python-client](python-client.md): HTTP, and one set of rules for blocking and asyncio.
+- [python-connections](python-connections.md): each call borrows its own connection, from its event loop's pool.
+- [concurrent-bookmarks](concurrent-bookmarks.md): how a program with no library keeps its bookmarks.
 - [security](security.md): TLS, tokens and prefixes.
 - [hostile-clients](hostile-clients.md): the holes that a second reading found.
 - [two-doors](two-doors.md): a stream ends with its own token, and a secured demo is secured throughout.

@@ -351,8 +351,10 @@ components:
     Bookmark:
       type: string
       description: |
-        Opaque. Send the newest with each request, to read your own writes and never go back. To
-        cover several, join them with commas; the answer's one bookmark then covers them all.
+        Opaque. Send it with later requests, to read your own writes and never go back. A request may
+        have several, joined by commas, and the answer's one bookmark covers them all. If calls overlap,
+        the last answer may not be the newest. So keep a set: send all of it, and when an answer comes,
+        remove those that its request had and add the answer's.
     Time:
       type: [string, "null"]
       format: date-time

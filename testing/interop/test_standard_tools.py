@@ -131,6 +131,7 @@ def test_the_typescript_examples(node: Cluster, own: str, tmp_path: Path) -> Non
     assert_claimed_once(node, own, run(f"node build/http.js {address(node)} {own}"))
     assert run(f"node build/http.js {address(node)} {own}") == "taken\n"
     assert run(f"node build/grpc.js {address(node)} {own}") == "container/3\n"
+    assert run(f"node build/concurrent.js {address(node)} {own}gate") == "missed 0\n"
 
 
 @contextmanager
