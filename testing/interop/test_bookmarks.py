@@ -1,5 +1,7 @@
 """A program with no library keeps its bookmarks as the API guide says, over HTTP and gRPC."""
 
+# mypy: allow-untyped-defs
+
 import httpx
 import pytest
 from grpc import RpcError

@@ -1,5 +1,7 @@
 """A Python call returns, raises `Unknown` or has no effect, and leaves no socket behind."""
 
+# mypy: allow-untyped-defs
+
 import asyncio
 import cProfile
 import gc
