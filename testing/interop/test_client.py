@@ -28,6 +28,7 @@ from meridian import (
     update_from,
     when,
 )
+from meridian._connections import AsyncConnections
 from meridian._watch import Cursor
 
 
@@ -342,10 +343,10 @@ def test_a_read_left_over_from_a_run_cannot_choose_the_snapshot_that_checks_it(d
     async def main():
         held, checking, answered = asyncio.Event(), asyncio.Event(), asyncio.Event()
 
-        class Delayed(AsyncClient):
-            async def _send(self, send):
+        class DelayedConnections(AsyncConnections):
+            async def send(self, send):
                 body = send.write().decode()
-                answer = await super()._send(send)
+                answer = await super().send(send)
                 if "slow" in body and not held.is_set():
                     held.set()
                     await checking.wait()
@@ -354,6 +355,9 @@ def test_a_read_left_over_from_a_run_cannot_choose_the_snapshot_that_checks_it(d
                     checking.set()
                     await answered.wait()
                 return answer
+
+        class Delayed(AsyncClient):
+            _connect = DelayedConnections
 
         async def body(attempt):
             if not seen:
