@@ -1,7 +1,7 @@
 """Lints and type-checks the Python and the JavaScript, and lints the TypeScript.
 
-Go is vetted by `test_go.py`. The Java and TypeScript examples are compiled by their tests, which
-generate their stubs.
+Go is vetted by `test_go.py`, and the Java client is linted by `test_java.py`. The Java and
+TypeScript examples are compiled by their tests, which generate their stubs.
 """
 
 import os

@@ -18,10 +18,11 @@ from meridian import update
 
 from faulty_gateway import DIRECT, Call, CutShort, FaultyGateway, Meddle
 from harness import BINARY, PATIENCE, Cluster, Port, eventually, settled
+from java_build import java_command
 from tools import go
 
 DRIVERS = Path(__file__).parent / "drivers"
-LANGUAGES = ["go", "python", "rust"]
+LANGUAGES = ["go", "java", "python", "rust"]
 BRIEFLY = 1.5
 """The timeout of a call that cannot succeed."""
 
@@ -88,6 +89,8 @@ class Scene:
 def driver_command(language: str, folder: Path, binary: Path = BINARY) -> list:
     if language == "python":
         return [sys.executable, DRIVERS / "python.py"]
+    if language == "java":
+        return java_command("meridian.drivers.ScenarioDriver")
     if language == "rust":
         return [binary.parent / "examples/scenario_driver"]
     program = folder / "driver"
@@ -237,7 +240,7 @@ def send_one(client: Driver, kind: str, key: str) -> Any:
 
 
 # No HTTP proxy sees the calls of the Rust client, which are inside its session.
-@pytest.mark.parametrize("command", ["go", "python"], indirect=True)
+@pytest.mark.parametrize("command", ["go", "java", "python"], indirect=True)
 @pytest.mark.parametrize("kind", ["write", "writes"])
 def test_a_write_that_a_proxy_repeats_abroad_runs_once(scene: Scene, own: str, kind: str) -> None:
     """Only after the repeat does the proxy lead to the west, and only for one more write."""
@@ -259,7 +262,7 @@ def test_a_write_that_a_proxy_repeats_abroad_runs_once(scene: Scene, own: str, k
     assert [*scene.history(own).values()] == [1]
 
 
-@pytest.mark.parametrize("command", ["go", "python"], indirect=True)
+@pytest.mark.parametrize("command", ["go", "java", "python"], indirect=True)
 @pytest.mark.parametrize("kind", ["write", "writes", "transact"])
 @pytest.mark.parametrize("refusal", ["overloaded", "too_old"])
 def test_a_refusal_that_a_proxy_passes_on_leaves_doubt(
@@ -276,7 +279,7 @@ def test_a_refusal_that_a_proxy_passes_on_leaves_doubt(
     assert [*scene.history(own).values()] == [1]
 
 
-@pytest.mark.parametrize("command", ["go", "python"], indirect=True)
+@pytest.mark.parametrize("command", ["go", "java", "python"], indirect=True)
 @pytest.mark.parametrize(("error", "told"), [("invalid",) * 2, ("unauthenticated", "unknown")])
 def test_a_commit_whose_repeat_fails_is_not_run_again(
     scene: Scene, own: str, error: str, told: str

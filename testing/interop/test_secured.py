@@ -13,6 +13,7 @@ from meridian import AsyncClient, Client, Denied, Refused, update
 from playwright.sync_api import expect
 
 from harness import BINARY, ROOT, Port, Process, eventually, repeating, settled
+from java_build import passes_junit
 from test_openapi import Checked
 
 SSH = '#!/bin/sh\nmkdir -p "$MACHINES/$1" && cd "$MACHINES/$1" && shift && exec sh -c "$*"\n'
@@ -92,6 +93,15 @@ def test_the_python_clients_keep_to_their_token(operator):
         with pytest.raises(ValueError, match="token") as error:
             Client(gateway, token=token)
         assert "ses" not in str(error.value)
+
+
+def test_the_java_client_keeps_to_its_token(operator):
+    passes_junit(
+        "--select-class=meridian.client.SecuredClusterTest",
+        MERIDIAN_GATEWAY=operator.gateways()[0],
+        MERIDIAN_CA=str(operator.dir / "secrets/ca.pem"),
+        MERIDIAN_TOKEN=operator.read("depot-17.token"),
+    )
 
 
 def test_denials_are_as_the_description_says(operator):

@@ -1,0 +1,63 @@
+package meridian.client;
+
+import java.util.HashMap;
+import java.util.Map;
+
+/** Which entities a watch follows. It is immutable. */
+public final class Filter {
+  /** The watch's parameters. */
+  final Map<String, String> parameters;
+
+  private Filter(Map<String, String> parameters) {
+    parameters.values().forEach(Json::requireUnicode);
+    this.parameters = parameters;
+  }
+
+  /** Passes every entity. */
+  public static Filter all() {
+    return new Filter(Map.of());
+  }
+
+  /** Passes the entity with this key. */
+  public static Filter key(String key) {
+    if (key.isEmpty()) {
+      throw new InvalidRequestException("a key cannot be empty");
+    }
+    return new Filter(Map.of("entity", key));
+  }
+
+  /** Passes the entities whose keys start with this. */
+  public static Filter prefix(String prefix) {
+    return prefix.isEmpty() ? all() : new Filter(Map.of("prefix", prefix));
+  }
+
+  /** Passes only one of {@code count} equal shares of these entities. The first has index 0. */
+  public Filter share(int index, int count) {
+    if (index < 0 || index >= count) {
+      throw new InvalidRequestException("there is no share " + index + " of " + count);
+    }
+    var narrowed = new HashMap<>(parameters);
+    narrowed.put("share", index + "/" + count);
+    return new Filter(narrowed);
+  }
+
+  /** A key that whoever may follow these entities may read. */
+  String readableKey() {
+    return parameters.getOrDefault("entity", parameters.getOrDefault("prefix", "-"));
+  }
+
+  @Override
+  public boolean equals(Object other) {
+    return other instanceof Filter filter && parameters.equals(filter.parameters);
+  }
+
+  @Override
+  public int hashCode() {
+    return parameters.hashCode();
+  }
+
+  @Override
+  public String toString() {
+    return parameters.toString();
+  }
+}

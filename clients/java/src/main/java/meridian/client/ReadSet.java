@@ -1,0 +1,259 @@
+package meridian.client;
+
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.function.Function;
+
+/**
+ * What one run of a transaction's function has fetched from its snapshot, and what it depends on.
+ */
+final class ReadSet {
+  /** The cluster takes no more hits with one transaction. */
+  private static final int MOST_HITS = 1_000;
+
+  private record Selection(List<String> keys, List<String> attributes) {}
+
+  private record Search(String attribute, Value value) {}
+
+  private record ReadReply(Snapshot snapshot, List<Verdict.Found> pending) {}
+
+  private record SearchReply(long position, List<String> hits, Optional<String> nextPage) {}
+
+  private final Session session;
+  private final Anchor anchor;
+  private final Deadline deadline;
+
+  /** All that has been fetched. */
+  private final Views known;
+
+  /** The part of what is known that the run depends on. */
+  private final Views seen = new Views();
+
+  /** The reads that fetched what is known. */
+  private final List<Selection> fetches = new ArrayList<>();
+
+  private final Map<Search, Set<String>> hitsBySearch = new LinkedHashMap<>();
+
+  /** The pending values that it has been given. */
+  private final Map<Field, Value> assumed = new LinkedHashMap<>();
+
+  /** Whether the snapshot may be from before the transaction began. */
+  final boolean mayBeStale;
+
+  /** It is null until the first fetch chooses it. */
+  private Long position;
+
+  /** Which snapshot the first fetch asks for. */
+  private At firstSnapshot = At.recent();
+
+  private boolean mayAssume;
+
+  /** Why a fetch last failed, or null. */
+  MeridianException failedFetch;
+
+  /** Starts with no snapshot. */
+  ReadSet(Session session, Anchor anchor, Deadline deadline, boolean mayAssume) {
+    this(session, anchor, deadline, null, new Views());
+    this.mayAssume = mayAssume;
+  }
+
+  private ReadSet(Session session, Anchor anchor, Deadline deadline, Long position, Views known) {
+    this.session = session;
+    this.anchor = anchor;
+    this.deadline = deadline;
+    this.position = position;
+    this.known = known;
+    this.mayBeStale = position == null;
+  }
+
+  /** The position of the snapshot, or 0 if nothing has been read. */
+  long position() {
+    return position == null ? 0 : position;
+  }
+
+  /** Whether a fetch failed because the snapshot was dropped before the run had read it all. */
+  boolean hasLostSnapshot() {
+    return position != null
+        && failedFetch instanceof TooOldException tooOld
+        && tooOld.kept().isPresent();
+  }
+
+  /** Reads an attribute, which gives null if it is absent. */
+  Value get(Field field) {
+    List<String> attributes = List.of(field.attribute());
+    fetch(List.of(field.entity()), attributes);
+    Map<String, Value> values = known.of(field.entity()).values;
+    seen.of(field.entity()).learn(attributes, values);
+    return values.get(field.attribute());
+  }
+
+  /** Depends on the whole of an entity that has been fetched, and gives its attributes' names. */
+  Set<String> namesOf(String key) {
+    Map<String, Value> values = known.of(key).values;
+    seen.of(key).learn(List.of(), values);
+    return values.keySet();
+  }
+
+  /** Fetches whatever is not yet known, in one call. The run does not yet depend on it. */
+  void fetch(List<String> keys, List<String> attributes) {
+    List<String> missing = keys.stream().filter(key -> !known.cover(key, attributes)).toList();
+    if (position != null && missing.isEmpty()) {
+      return;
+    }
+    Map<String, Object> body = snapshot().read(missing, attributes);
+    if (mayAssume) {
+      body.put("pipelined", true);
+    }
+    ReadReply reply =
+        query(
+            "read",
+            body,
+            answer ->
+                new ReadReply(
+                    Snapshot.fromJson(answer), Verdict.Found.listFromJson(answer, "pending")));
+    position = reply.snapshot().position();
+    fetches.add(new Selection(missing, attributes));
+    if (mayAssume && !reply.pending().isEmpty()) {
+      mayAssume = false;
+      // What the run has read already must not change under it.
+      reply.pending().stream()
+          .filter(it -> !known.cover(it.field()))
+          .forEach(it -> assumed.put(it.field(), it.value()));
+    }
+    reply
+        .snapshot()
+        .entities()
+        .forEach((key, entity) -> known.of(key).learn(attributes, entity.attributes()));
+    assumed.forEach(
+        (field, value) -> known.of(field.entity()).values.put(field.attribute(), value));
+  }
+
+  /** Gives all the keys of the snapshot whose attribute has this value, and depends on them. */
+  Set<String> search(String attribute, Value value) {
+    return hitsBySearch.computeIfAbsent(new Search(attribute, value), this::fetchHits);
+  }
+
+  private Set<String> fetchHits(Search search) {
+    Map<String, Object> body =
+        snapshot()
+            .addTo(
+                Map.of(
+                    "where",
+                    Map.of(search.attribute(), search.value()),
+                    "for_transaction",
+                    true,
+                    "limit",
+                    MOST_HITS + 1));
+    var hits = new TreeSet<String>();
+    while (true) {
+      SearchReply reply =
+          query(
+              "search",
+              body,
+              answer ->
+                  new SearchReply(
+                      answer.integer("position"),
+                      answer.list("entities", String.class),
+                      answer.optionalText("next_page")));
+      position = reply.position();
+      hits.addAll(reply.hits());
+      if (hits.size() > MOST_HITS) {
+        failedFetch =
+            new InvalidRequestException(
+                "a transaction's search may have at most " + MOST_HITS + " hits");
+        throw failedFetch;
+      } else if (reply.nextPage().isEmpty()) {
+        return hits;
+      }
+      body.put("page", reply.nextPage().get());
+    }
+  }
+
+  private At snapshot() {
+    return position == null ? firstSnapshot : At.position(position);
+  }
+
+  private <R> R query(String path, Map<String, Object> body, Function<JsonObject, R> decoder) {
+    try {
+      return session.query(path, body, decoder, anchor, deadline);
+    } catch (MeridianException e) {
+      failedFetch = e;
+      throw e;
+    }
+  }
+
+  /**
+   * Reads the same again at the latest position. If anything differs, gives the next run's start.
+   */
+  Optional<ReadSet> newerIfChanged() {
+    var later = new ReadSet(session, anchor, deadline, false);
+    later.firstSnapshot = At.latest();
+    fetches.forEach(it -> later.fetch(it.keys(), it.attributes()));
+    boolean isUnchanged =
+        hitsBySearch.entrySet().stream()
+                .allMatch(it -> later.fetchHits(it.getKey()).equals(it.getValue()))
+            && seen.areUnchangedIn(later.known);
+    return isUnchanged
+        ? Optional.empty()
+        : Optional.of(new ReadSet(session, anchor, deadline, later.position, later.known));
+  }
+
+  /** Gives the next run's start, if a rejection says all that has changed. */
+  Optional<ReadSet> correctedBy(Verdict rejection) {
+    if (!rejection.listsEveryChange() || !assumed.isEmpty()) {
+      return Optional.empty();
+    }
+    rejection.conflicts().forEach(seen::correct);
+    return Optional.of(new ReadSet(session, anchor, deadline, rejection.position(), seen));
+  }
+
+  /**
+   * One condition that tests all the pending values that the run has read, or none if it read none.
+   */
+  List<Condition> assumptions() {
+    Condition[] tests =
+        assumed.entrySet().stream()
+            .filter(it -> seen.cover(it.getKey()))
+            .map(it -> it.getKey().test("pending", it.getValue()))
+            .toArray(Condition[]::new);
+    return tests.length == 0 ? List.of() : List.of(Condition.all(tests));
+  }
+
+  /** The reads and searches of the commit. */
+  Map<String, Object> toJson() {
+    var reads = new ArrayList<Map<String, Object>>();
+    seen.byKey.forEach(
+        (key, view) -> {
+          List<String> names =
+              view.values.keySet().stream()
+                  .filter(name -> !assumed.containsKey(new Field(key, name)))
+                  .toList();
+          if (view.isWhole) {
+            reads.add(Map.of("entity", key, "position", position));
+          } else if (!names.isEmpty()) {
+            reads.add(Map.of("entity", key, "position", position, "attributes", names));
+          }
+        });
+    var searches = new ArrayList<Map<String, Object>>();
+    hitsBySearch.forEach(
+        (search, hits) ->
+            searches.add(
+                Map.of(
+                    "attribute",
+                    search.attribute(),
+                    "equals",
+                    search.value(),
+                    "position",
+                    position,
+                    "hits",
+                    hits)));
+    return searches.isEmpty()
+        ? Map.of("reads", reads)
+        : Map.of("reads", reads, "searches", searches);
+  }
+}

@@ -1,0 +1,147 @@
+package meridian.client;
+
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.function.Function;
+
+/**
+ * Some changes to one entity. It is immutable: each method returns a new update. Several changes to
+ * one attribute apply in turn.
+ *
+ * <p>A plain write can only {@link #set} and {@link #unset} attributes of a named entity.
+ * Everything else needs {@link Meridian#writeIf} or {@link Meridian#transact}.
+ */
+public final class Update {
+  // Exactly one of these two is null.
+  final String key;
+  final Field pointer;
+
+  final boolean removesEntity;
+  final List<Edit> edits;
+
+  Update(String key, Field pointer, boolean removesEntity, List<Edit> edits) {
+    this.key = key;
+    this.pointer = pointer;
+    this.removesEntity = removesEntity;
+    this.edits = edits;
+  }
+
+  /** Starts an update of the entity with this key, which need not exist. */
+  public static Update of(String key) {
+    return new Update(Objects.requireNonNull(key, "key"), null, false, List.of());
+  }
+
+  /**
+   * Starts an update of the entity whose key this attribute holds just before the commit. It is
+   * skipped if the attribute is absent. In a transaction's function, earlier writes count.
+   */
+  public static Update ofKeyIn(String entity, String attribute) {
+    return new Update(null, new Field(entity, attribute), false, List.of());
+  }
+
+  /** Removes the whole entity, before any other change in the same update. */
+  public static Update remove(String key) {
+    return new Update(Objects.requireNonNull(key, "key"), null, true, List.of());
+  }
+
+  /** Gives an attribute a {@linkplain Value#of value}. */
+  public Update set(String attribute, Object value) {
+    return with(List.of(new Edit.Assign(attribute, Value.of(value))));
+  }
+
+  /** Gives each of the attributes its {@linkplain Value#of value}. */
+  public Update setAll(Map<String, ?> values) {
+    var added = new ArrayList<Edit>(values.size());
+    values.forEach((attribute, value) -> added.add(new Edit.Assign(attribute, Value.of(value))));
+    return with(added);
+  }
+
+  /** Removes an attribute. */
+  public Update unset(String attribute) {
+    return with(List.of(new Edit.Assign(attribute, null)));
+  }
+
+  /** Adds to a number, where the transaction commits. An absent attribute counts as 0. */
+  public Update add(String attribute, Number amount) {
+    return with(List.of(new Edit.Add(attribute, Value.of(amount))));
+  }
+
+  /**
+   * Gives an attribute the value that the source has just before the commit. In a transaction's
+   * function, earlier writes count.
+   */
+  public Update copy(String attribute, Field source) {
+    return with(List.of(new Edit.Copy(attribute, Objects.requireNonNull(source, "source"))));
+  }
+
+  private Update with(List<Edit> added) {
+    added.forEach(edit -> Objects.requireNonNull(edit.attribute(), "attribute"));
+    var all = new ArrayList<Edit>(edits.size() + added.size());
+    all.addAll(edits);
+    all.addAll(added);
+    return new Update(key, pointer, removesEntity, all);
+  }
+
+  /** The body of a plain write. */
+  Map<String, Object> toPlainWrite() {
+    var values = new LinkedHashMap<String, Value>();
+    boolean isPlain = pointer == null && !removesEntity;
+    for (Edit edit : edits) {
+      if (edit instanceof Edit.Assign assign) {
+        values.put(assign.attribute(), assign.value());
+      } else {
+        isPlain = false;
+      }
+    }
+    if (!isPlain) {
+      throw new InvalidRequestException(
+          "only writeIf and transact can add, copy, remove an entity or follow a key");
+    }
+    return Json.object("entity", key, "set", values);
+  }
+
+  /**
+   * A transaction's writes. The cluster takes each attribute once in each, so there may be several.
+   */
+  List<Map<String, Object>> toWrites() {
+    Object entity = pointer == null ? key : Json.object("from", pointer.toJson());
+    var writes = new ArrayList<Map<String, Object>>();
+    int next = 0;
+    do {
+      Map<String, Object> write = Json.object("entity", entity);
+      if (removesEntity && writes.isEmpty()) {
+        write.put("remove", true);
+      }
+      var operandsByKind = new HashMap<String, Map<String, Object>>();
+      var named = new HashSet<String>();
+      while (next < edits.size() && named.add(edits.get(next).attribute())) {
+        addOperand(operandsByKind, edits.get(next++));
+      }
+      write.putAll(operandsByKind);
+      writes.add(write);
+    } while (next < edits.size());
+    return writes;
+  }
+
+  private static void addOperand(Map<String, Map<String, Object>> operandsByKind, Edit edit) {
+    Function<String, Map<String, Object>> operands =
+        kind -> operandsByKind.computeIfAbsent(kind, unused -> Json.object());
+    if (edit instanceof Edit.Assign assign) {
+      operands.apply("set").put(edit.attribute(), assign.value());
+    } else if (edit instanceof Edit.Add add) {
+      operands.apply("add").put(edit.attribute(), add.amount());
+    } else {
+      operands.apply("copy").put(edit.attribute(), ((Edit.Copy) edit).source().toJson());
+    }
+  }
+
+  @Override
+  public String toString() {
+    return toWrites().toString();
+  }
+}
