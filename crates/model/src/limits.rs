@@ -4,6 +4,8 @@ use std::time::Duration;
 
 pub const KEY_BYTES: usize = 512;
 pub const NAME_BYTES: usize = 128;
+/// Keys and attribute names that begin with this are kept for Meridian's own use.
+pub const RESERVED_PREFIX: &str = "_meridian/";
 pub const CLIENT_BYTES: usize = 128;
 pub const VALUE_BYTES: usize = 1 << 20;
 /// The keys, names and values of one request, and also of what one transaction writes or returns.

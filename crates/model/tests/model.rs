@@ -253,3 +253,62 @@ fn a_search_whose_text_has_no_word_or_too_much_to_count_is_invalid() {
         assert_eq!(check(text), Err(Code::Invalid), "{text:.20}");
     }
 }
+
+#[test]
+fn a_search_with_the_operators_of_a_search_engine_is_invalid() {
+    let check = |text: &str| {
+        let search = meridian_model::query::Search { text: text.into(), ..Default::default() };
+        let call = Call::Search { search, limit: 10, page: None, at: Default::default() };
+        call.validate(&Attributes::freight()).map_err(|error| error.code)
+    };
+    let operators = [
+        "frozen -fish",
+        "frozen !fish",
+        "frozen -(fish)",
+        "fish OR timber",
+        "(fish | timber)",
+        "frozen AND fish",
+        "frozen NOT fish",
+        "froz*",
+        "*zen fish",
+        "MRLU123*",
+        "冷凍 -魚",
+        "\"frozen fish\"",
+    ];
+    for text in operators {
+        assert_eq!(check(text), Err(Code::Invalid), "{text}");
+    }
+    let prose = [
+        "deep-frozen fish",
+        "frozen - fish",
+        "fish at -18°C",
+        "fish or timber",
+        "OR",
+        "ORE pallets 120*80",
+        "20\" by 40\" pipes",
+        "\"Aurora\" hull 20\"",
+        "fragile! * handle",
+    ];
+    for text in prose {
+        assert_eq!(check(text), Ok(()), "{text}");
+    }
+}
+
+#[test]
+fn no_write_may_name_a_reserved_key_or_attribute() {
+    use meridian_model::{Edit, WriteIntent, WriteTarget};
+    let check = |entity: &str, attribute: &str| {
+        let changes = [(attribute, None)].into_iter().collect();
+        let plain =
+            Call::Write { idempotency_key: None, entity: entity.into(), changes, ack: Ack::Global };
+        let (target, edits) =
+            (WriteTarget::Key(entity.into()), vec![(attribute.into(), Edit::Remove)]);
+        let writes = vec![WriteIntent { target, remove: false, edits }];
+        let transaction = Transaction { writes, ..Default::default() };
+        [plain, Call::Transact { idempotency_key: None, transaction }]
+            .map(|call| call.validate(&Attributes::default()).map_err(|error| error.code))
+    };
+    assert_eq!(check("_meridian/purge", "n"), [Err(Code::Invalid); 2]);
+    assert_eq!(check("ship/1", "_meridian/erased"), [Err(Code::Invalid); 2]);
+    assert_eq!(check("ship/_meridian/1", "_meridian"), [Ok(()); 2]);
+}

@@ -9,6 +9,7 @@
 //! is part of the `index` format,** whose golden file has a hash of every character's words. No
 //! verdict may depend on it.
 
+mod operators;
 #[cfg(test)]
 mod tests;
 
@@ -17,6 +18,8 @@ use unicode_normalization::UnicodeNormalization;
 use unicode_properties::{GeneralCategory, GeneralCategoryGroup, UnicodeGeneralCategory};
 use unicode_script::{Script, UnicodeScript};
 use unicode_segmentation::UnicodeSegmentation;
+
+pub(crate) use self::operators::find_operator;
 
 const SEPARATOR: char = ' ';
 const ZERO_WIDTH_SPACE: char = '\u{200b}';
