@@ -1,19 +1,48 @@
 // Calls to the node that served the page. It talks to no other.
 
 const TOKEN = 'meridian-token';
+const DENIAL = 'meridian-denial';
 const PATIENCE_MS = 8_000;
+/** How long a query waits for the other regions to confirm that its snapshot is the latest. */
+const LATEST_TIMEOUT_MS = 2_000;
 
 /** The node answered, and said no. Any other error means that it did not answer. */
 export class Refusal extends Error {
   constructor(status, message) {
     super(message);
     this.isDenial = status === 401 || status === 403;
+    this.isUnavailable = status === 429 || status >= 500;
   }
 }
 
 export const hasToken = () => sessionStorage.getItem(TOKEN) !== null;
 export const keepToken = (token) => sessionStorage.setItem(TOKEN, token.replace(/[^!-~]/g, ''));
-export const forgetToken = () => sessionStorage.removeItem(TOKEN);
+
+/**
+ * Forgets the token and loads the page again, so that nothing that the token was shown is left.
+ * @param {string} [denial] Why the node refused the token.
+ */
+export function signOut(denial = '') {
+  sessionStorage.removeItem(TOKEN);
+  sessionStorage.setItem(DENIAL, denial);
+  location.reload();
+}
+
+export const lastDenial = () => sessionStorage.getItem(DENIAL);
+
+/**
+ * Queries the latest snapshot. If the node cannot get that, it queries the node's own, and `isLatest` is false.
+ * @param {string} path
+ * @param {object} query
+ */
+export async function queryLatest(path, query) {
+  try {
+    return { ...await call(path, { ...query, latest: true, timeout_ms: LATEST_TIMEOUT_MS }), isLatest: true };
+  } catch (error) {
+    if (!error.isUnavailable) throw error;
+    return { ...await call(path, query), isLatest: false };
+  }
+}
 
 /** A `POST` if there is a body, and otherwise a `GET`. */
 export async function call(path, body) {

@@ -2,7 +2,7 @@
 //
 // The key-value store picks the position. Each other store's answer is then checked against it.
 
-import { call, firstEntry, spelled } from './api.js';
+import { call, firstEntry, queryLatest, spelled } from './api.js';
 import { counted, exactly, h, show } from './dom.js';
 import { homeRegion, stalenessNote } from './panels.js';
 
@@ -22,16 +22,18 @@ export async function inspect(entity, snapshot, overview) {
   const lookup = ++lookups;
   const display = (...children) => lookup === lookups && show('entity', children);
   display(h('p.empty', 'Asking…'));
-  let subject;
+  let subject, note;
   try {
-    const { position, entities } = await call('v1/read', { entities: [entity], ...snapshot });
-    subject = { entity, at: position, state: entities[entity], attributes };
+    const read = { entities: [entity], ...snapshot };
+    const answer = await (snapshot ? call : queryLatest)('v1/read', read);
+    subject = { entity, at: answer.position, state: answer.entities[entity], attributes };
+    note = stalenessNote(answer);
   } catch (error) {
     return display(h('p.empty.bad', error.message));
   }
 
   const answers = STORES.map(() => ({ tone: '', verdict: 'asking' }));
-  const draw = () => display(snapshot.at === undefined && stalenessNote(overview), h('div.views',
+  const draw = () => display(note?.cloneNode(true), h('div.views',
     view('kv', 'Key-value', keyValue(subject)),
     STORES.map(([kind, name], nth) => view(kind, name, answers[nth]))));
   draw();
@@ -66,7 +68,8 @@ async function index({ entity, at, state, attributes }) {
   // The segmenter cuts a phrase that has no spaces into parts that are short enough to search for.
   const parts = Array.from(new Intl.Segmenter('en', { granularity: 'word' }).segment(prose.join(' ')), (it) => it.segment);
   const words = parts.flatMap((part) => part.match(/[\p{L}\p{N}][\p{L}\p{N}\p{M}\p{Cf}]*/gu) ?? []);
-  const text = words.slice(0, MOST_WORDS).join(' ');
+  // In capitals, these three words would be refused as operators.
+  const text = words.slice(0, MOST_WORDS).join(' ').replace(/\b(AND|OR|NOT)\b/g, (word) => word.toLowerCase());
   if (where.length === 0 && !text) return unasked('It has no searchable attribute.');
 
   const { items, isWhole } = await pages('v1/search', { where: Object.fromEntries(where), text, at }, 'entities');

@@ -1,6 +1,6 @@
 // Asks for an overview each second while the page can be seen, and acts on what the reader does.
 
-import { Refusal, call, forgetToken, hasToken, keepToken } from './api.js';
+import { Refusal, call, hasToken, keepToken, lastDenial, signOut } from './api.js';
 import { followPointer, record } from './charts.js';
 import { counted, h, show, sum } from './dom.js';
 import { inspect } from './entity.js';
@@ -59,12 +59,12 @@ function showServedBy({ regions, served_by, sweep_s }) {
 }
 
 function askForToken(error) {
+  if (hasToken()) return signOut(error.message);
   main.hidden = element('lost').hidden = true;
   element('sign-in').hidden = false;
   show('verdict', h('span.pill', 'Signed out'));
   show('served-by');
-  show('denial', hasToken() && error.message);
-  forgetToken();
+  show('denial', lastDenial());
 }
 
 /** What was last seen stays, faded, with the way to other nodes that can show more. */
@@ -95,12 +95,12 @@ function lookUp(entity, at = '') {
   lookup.elements.entity.value = entity;
   lookup.elements.at.value = at;
   const digits = at.replaceAll(',', '').trim();
-  const snapshot = /^\d*$/.test(digits) ? { at: digits ? Number(digits) : undefined } : { at_time: at.trim() };
-  inspect(entity, snapshot, overview);
+  const past = /^\d+$/.test(digits) ? { at: Number(digits) } : { at_time: at.trim() };
+  inspect(entity, digits ? past : null, overview);
 }
 
 document.addEventListener('click', ({ target }) => {
-  const { fault, target: aim, heal, entity, at, more, signOut } = target.closest('button')?.dataset ?? {};
+  const { fault, target: aim, heal, entity, at, more, signOut: isSignOut } = target.closest('button')?.dataset ?? {};
   if (fault !== undefined) setFault({ fault: { kind: fault, target: aim } });
   if (heal !== undefined) setFault({ fault: null });
   if (entity !== undefined) {
@@ -109,10 +109,7 @@ document.addEventListener('click', ({ target }) => {
     element('inspector').scrollIntoView({ block: 'nearest' });
   }
   if (more !== undefined) showMore();
-  if (signOut !== undefined) {
-    forgetToken();
-    location.reload();
-  }
+  if (isSignOut !== undefined) signOut();
 });
 
 lookup.addEventListener('submit', (event) => {
@@ -126,7 +123,7 @@ lookup.elements.entity.addEventListener('input', () => {
 
 element('search').addEventListener('submit', (event) => {
   event.preventDefault();
-  search(event.target, overview);
+  search(event.target);
 });
 
 element('sign-in').addEventListener('submit', (event) => {

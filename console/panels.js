@@ -91,11 +91,7 @@ export function showHottest({ hottest }) {
 export const homeRegion = ({ regions, served_by }) =>
   regions.find(({ nodes }) => nodes.some(({ name }) => name === served_by));
 
-/** Goes beside an answer, if the node that gave it may not be following the log. */
-export function stalenessNote(overview) {
-  const home = homeRegion(overview);
-  const node = home.nodes.find(({ name }) => name === overview.served_by);
-  const why = home.health !== 'open' ? `${home.name} is behind the log`
-    : node.state !== 'healthy' && `${node.name} is not healthy`;
-  return why ? h('p.warn', `${why}, so this may be an old snapshot.`) : null;
+/** @param {{isLatest?: boolean}} answer Only the answer to a query for the latest snapshot has that field. */
+export function stalenessNote({ isLatest }) {
+  return isLatest === false ? h('p.warn', 'This node could not get the latest position, so this may be an old snapshot.') : null;
 }

@@ -1,7 +1,7 @@
 // @ts-check
 // Finds entities by their indexed attributes and their words. Each hit opens in the inspector.
 
-import { call, typed } from './api.js';
+import { call, queryLatest, typed } from './api.js';
 import { counted, exactly, h, show } from './dom.js';
 import { stalenessNote } from './panels.js';
 
@@ -33,17 +33,14 @@ export function showSearchFields({ attributes: { indexed, text } }) {
 
 const fields = () => [...document.getElementById('conditions')?.querySelectorAll('input') ?? []];
 
-/**
- * @param {HTMLFormElement} form
- * @param {object} overview
- */
-export function search(form, overview) {
+/** @param {HTMLFormElement} form */
+export function search(form) {
   const filled = [...form.querySelectorAll('input')].filter(({ value }) => value !== '');
   const conditions = filled.filter(({ dataset }) => 'attribute' in dataset);
   const where = Object.fromEntries(conditions.map(({ dataset, value }) => [dataset.attribute, typed(value)]));
   const text = filled.find((field) => !conditions.includes(field))?.value;
   show('hits', h('p.note', 'Asking…'));
-  fetchPage({ where, text, limit: PAGE }, stalenessNote(overview));
+  fetchPage({ where, text, limit: PAGE }, null);
 }
 
 /**
@@ -53,9 +50,10 @@ export function search(form, overview) {
  */
 async function fetchPage(request, note, earlier) {
   const number = ++searches;
-  const answer = await call('v1/search', request).catch((error) => ({ error }));
+  const answer = await (earlier ? call : queryLatest)('v1/search', request).catch((error) => ({ error }));
   if (number !== searches) return;
   if (answer.error) return show('hits', earlier && listed(earlier, note), h('p.bad', answer.error.message));
+  note ??= stalenessNote(answer);
   const hits = { keys: [...earlier?.keys ?? [], ...answer.entities], position: answer.position, page: answer.next_page };
   showMore = () => fetchPage({ ...request, page: hits.page }, note, hits);
   show('hits', listed(hits, note));

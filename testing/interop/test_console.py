@@ -297,6 +297,30 @@ def test_answers_in_a_region_that_is_cut_off_are_said_to_be_old(busy, page):
         assert "may be an old snapshot" in search(page, status="any")
 
 
+def test_an_answer_just_after_a_cut_is_current_or_is_said_to_be_old(busy, page, own):
+    visit(page, busy.url("east-1"))
+    healthy = page.request.get(f"{page.url}admin/overview").text()
+    page.route("**/admin/overview", lambda route: route.fulfill(body=healthy))
+    central = busy.client("central")
+    settled(central, lambda: central.write(update(own).set(status="before the cut")))
+    look_up(page, own)
+    expect(page.locator("[data-view=kv]")).to_contain_text("before the cut")
+    with busy.fault("cut", "east"):
+        settled(central, lambda: central.write(update(own).set(status="after the cut")))
+        look_up(page, own)
+        expect(page.locator("[data-view=kv]")).to_contain_text("before the cut")
+        assert "may be an old snapshot" in page.locator("#entity").inner_text()
+        assert "may be an old snapshot" in search(page, status="after the cut")
+
+
+def test_the_index_agrees_on_a_text_that_has_the_words_of_operators(busy, page, own):
+    client, write = busy.client("east"), update(own).set(description="NOT FOR RESALE")
+    written = settled(client, lambda: client.write(write))
+    visit(page, busy.url("east-1"))
+    look_up(page, own, written)
+    expect(page.locator("[data-view=index]")).to_contain_text("This search finds it")
+
+
 def headlines(demo):
     return [it["headline"] for it in demo.run("status")["findings"]]
 

@@ -136,6 +136,16 @@ def test_the_console_shows_only_what_its_token_allows(operator, page):
     page.get_by_role("button", name="Sign out").click()
     expect(page.locator("#sign-in")).to_be_visible()
 
+    # A token that the node stops accepting leaves nothing on the page for whoever signs in next.
+    sign_in(operator.read("viewer.token"))
+    page.get_by_label("Entity").fill("shipment/1")
+    page.get_by_role("button", name="Look up").click()
+    expect(page.locator("#entity")).to_contain_text("loaded")
+    page.evaluate("sessionStorage.setItem('meridian-token', 'no-longer-valid')")
+    expect(page.locator("#denial")).not_to_be_empty()
+    expect(page.locator("#entity")).not_to_contain_text("loaded")
+    expect(page.get_by_label("Entity")).to_have_value("")
+
 
 def test_revoking_and_rotating_end_old_secrets_and_lose_no_write(operator):
     renew, revoke, *rotate, retire = commands("Replacing secrets")
