@@ -45,6 +45,34 @@ def test_each_recipe_runs_by_itself(trucks, monkeypatch):
         exec(opening + recipe, {})
 
 
+def test_the_recipe_for_late_scans_is_right_for_scans_in_any_order(trucks, monkeypatch):
+    monkeypatch.setenv("EAST", trucks.url("east-1"))
+    monkeypatch.setenv("WEST", trucks.url("west-1"))
+    opening, *recipes = examples("docs/guide/recipes.md", "python")
+    names = {}
+    exec(opening + next(it for it in recipes if "def follow(" in it), names)
+    east, scan, update = names["east"], names["scan"], names["update"]
+    early, late = "2027-01-08T09:00:00Z", "2027-01-08T16:00:00Z"
+    twice, unbooked, cleared, last = (f"shipment/r-{it}" for it in range(4))
+
+    start = east.write(update(last).set(status="booked", rank=0))
+    for shipment in twice, cleared:
+        east.write(update(shipment).set(status="booked", rank=0))
+    scan(east, twice, "arrived", late)
+    scan(east, twice, "arrived", early)
+    scan(east, unbooked, "delivered", late)
+    scan(east, cleared, "loaded", early)
+    before = east.get(cleared).keys()
+    scan(east, cleared, "delivered", late)
+    east.write(update(cleared).unset(*east.get(cleared).keys() - before))
+    scan(east, last, "loaded", early)
+    next(_ for _ in names["follow"](start) if east.get(last)["status"] == "loaded")
+
+    assert late in str(east.get(twice))
+    statuses = [east.get(it).get("status") for it in (twice, unbooked, cleared)]
+    assert statuses == ["arrived", "delivered", "loaded"]
+
+
 def test_the_readme_from_what_the_demo_prints(tmp_path):
     with Process([BINARY, "demo"], tmp_path / "demo.log", cwd=tmp_path) as demo:
         demo.until_logged("Ctrl-C")
