@@ -16,7 +16,7 @@ import httpx
 
 from harness import PATIENCE, Port, Process
 
-RELEASES = ["953ad49e", "0183e45e"]
+RELEASES = ["953ad49e", "0183e45e", "392a65a0"]
 RECORDINGS = Path(__file__).parent / "old_data"
 """It has a folder for each release."""
 OPERATOR = "operator"

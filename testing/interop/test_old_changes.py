@@ -1,9 +1,8 @@
-"""Opens clusters that 0.2.0 had changed, or was changing, and restores that release's backup."""
+"""Opens clusters that a release had changed, or was changing, and restores its backup."""
 
 import fcntl
 import json
 import shutil
-import signal
 import tempfile
 from collections.abc import Iterator
 from pathlib import Path
@@ -11,16 +10,16 @@ from pathlib import Path
 import pytest
 
 from harness import BINARY, eventually
-from old_site import Site
+from old_site import RELEASES, Site
 from test_old_data import Comparison, assert_covers, unpack
 
 
-@pytest.fixture
-def folder(tmp_path: Path) -> Iterator[Path]:
+@pytest.fixture(params=RELEASES[1:])
+def folder(request: pytest.FixtureRequest, tmp_path: Path) -> Iterator[Path]:
     """A changed cluster's addresses are fixed, so all runs on one machine take turns."""
     with Path(tempfile.gettempdir(), "meridian-old-changes.lock").open("w") as lock:
         fcntl.flock(lock, fcntl.LOCK_EX)
-        yield tmp_path / "0183e45e"
+        yield tmp_path / request.param
     for path in tmp_path.glob("*/*/"):
         if path.is_dir():
             shutil.rmtree(path)
@@ -30,16 +29,15 @@ def test_a_restored_trimmed_resharded_and_shrunk_cluster_opens_whole(folder: Pat
     with Site(BINARY, unpack("changed", folder)) as site:
         comparison = Comparison(site)
         assert comparison.is_trimmed
-        # Release 0.2.0 restored it, so an id with no stamp may have run in its source.
-        site.stamp = comparison.old["calls"][-1]["answer"]["stamp"]
+        if folder.name == "0183e45e":
+            # Release 0.2.0 restored it, so any id with no stamp may have run in its source.
+            site.stamp = comparison.old["calls"][-1]["answer"]["stamp"]
         comparison.run()
+        comparison.finish_upgrade()
 
-        site.until("upgrade", "finish")
-        site.stop(signal.SIGKILL)
-        site.start()
-        comparison.check_everything()
         site.stamp = None
-        unstamped = {"entity": "a", "set": {"n": 1}, "id": {"client": "source", "sequence": 1}}
+        source = "source" if folder.name == "0183e45e" else "scanner"
+        unstamped = {"entity": "a", "set": {"n": 1}, "id": {"client": source, "sequence": 1}}
         assert site.settle({"verb": "write", "body": unstamped})["error"]["code"] == "too_old"
 
 
@@ -61,9 +59,12 @@ def test_a_backup_restores_with_its_histories(folder: Path) -> None:
         site.start("--indexed=status,destination,weight,sealed", "--text=description")
         site.until_healthy()
         checked = site.run("backup", "--check", str(folder / "backup"))
-        assert checked.returncode == 1
-        assert "every file matches its checksum" in checked.stdout + checked.stderr
-        done = site.run("restore", "--vouch", "--from", str(folder / "backup"))
+        needs_vouch = folder.name == "0183e45e"
+        assert checked.returncode == int(needs_vouch), checked.stderr
+        assert (
+            not needs_vouch or "every file matches its checksum" in checked.stdout + checked.stderr
+        )
+        done = site.run("restore", *["--vouch"] * needs_vouch, "--from", str(folder / "backup"))
         assert done.returncode == 0, done.stderr
         bookmark = site.ask("read", entities=["-"], latest=True)["bookmark"]
         assert_covers({"entities": site.state(0, bookmark)[1]}, {"entities": old["state"]}, "it")

@@ -207,11 +207,11 @@ class Comparison:
             call["was_answered"] = "answer" in call
         self.site.start()
         self.check_everything()
-        # The one is the disk's identity. The others make 953ad49e refuse the folder. A later
-        # release can go back to it, until the upgrade is finished.
+        # `node.stamp` is the disk's identity. Raising the others makes earlier releases refuse the
+        # folder. They stay for the last release, which can return until the upgrade is finished.
         for path, old in self.stamps.items():
             if "bucket" not in path.parts:
-                stays = path.name == "node.stamp" or self.site.folder.name != "953ad49e"
+                stays = path.name == "node.stamp" or self.site.folder.name == RELEASES[-1]
                 assert (path.read_bytes() == old) == stays, path
         if not self.late:
             self.check_digests()
@@ -222,6 +222,12 @@ class Comparison:
         hits = self.site.ask("search", where={"status": "new"}, latest=True)["entities"]
         assert sorted(hits) == [f"new/{it}" for it in range(7)]
         eventually("rebuilt folders go", lambda: not list(self.site.folder.glob("*/*.outdated")))
+
+    def finish_upgrade(self) -> None:
+        self.site.until("upgrade", "finish")
+        self.site.stop(signal.SIGKILL)
+        self.site.start()
+        self.check_everything()
 
 
 def unpack(name: str, folder: Path) -> Path:
@@ -267,7 +273,9 @@ def test_a_secured_cluster_that_was_stopped_opens_whole_from_copies(folder: Path
 
 def test_a_cluster_that_was_killed_under_load_opens_whole(folder: Path) -> None:
     with Site(BINARY, unpack("killed", folder)) as site:
-        Comparison(site).run()
+        comparison = Comparison(site)
+        comparison.run()
+        comparison.finish_upgrade()
 
 
 @pytest.mark.parametrize("name", ["bare", "killed"])

@@ -1,14 +1,9 @@
 """`meridian vouch --stopped` ends the wait of a cluster that has one region."""
 
-import json
 import signal
-import threading
-from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
 from pathlib import Path
-from typing import Any
 
 import httpx
-import pytest
 
 from harness import BINARY, Process, eventually
 from old_site import Json, Site
