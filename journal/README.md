@@ -29,6 +29,8 @@ Triples are east / central / west, in ms. The least that physics allows a commit
     must catch each bug that is planted.
 
 ## Right answers by default
+- [third-edition](third-edition.md): how folders of edition 1 open once its writers are gone, and which names are reserved.
+- [search-operators](search-operators.md): which texts are refused because they read as operators.
 - [stamps](stamps.md): an id says where and when it was born, so a table may forget and nothing runs twice.
 - [position-gaps](position-gaps.md): each timeline starts past any position that a lost branch can have used.
 - [missed-boots](missed-boots.md): a disk that missed a boot has no vote, and an empty one proves nothing.

@@ -17,5 +17,5 @@ Gateways that fall back on the retiring set would cover those too, but not for a
 ## Cost
 A new kind of change, which a leader of 0.2.0 cannot decode. So no pass is withdrawn until edition 2 is written.
 
-## Not fixed yet
-`no_set_takes_over_without_a_lost_shard_under_edition_1` is expected to fail. The only change of edition 1 that takes a pass back abandons the set, so one emptied disk would undo every region's build.
+## Afterwards
+Edition 1 is [no longer written](../third-edition.md), so a pass can always be withdrawn.

@@ -240,8 +240,7 @@ impl Cause {
             Self::NoDonor => remedy(
                 "A store finds no copy to be seeded from, on {who}",
                 "Bring back a node that holds its shard, or the network to one. Empty no disk \
-                 meanwhile, since it may have the last copy. An archive that runs 0.2.0 rebuilds \
-                 no stream, so upgrade any such node.",
+                 meanwhile, since it may have the last copy.",
                 "a-shard-has-no-copy-left",
             ),
             Self::Destroyed => remedy(
