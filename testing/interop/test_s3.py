@@ -372,3 +372,20 @@ def test_the_archive_of_a_set_that_the_log_has_lost_is_kept_and_stops_no_later_r
         assert history(node.client(), "shipment/1") == before != []
         assert len(node.logged("that the log has lost")) == 2
         assert {key: s3.get(key) for key in lost} == lost
+
+
+def test_nothing_is_sent_over_plain_http_by_default(s3, url, tmp_path):
+    def redirect(request, _):
+        return 307, [("Location", f"http://{plain.address}/"), ("Content-Length", "0")], b""
+
+    seen, (serving, authority) = [], certified(tmp_path)
+    with (
+        Proxy(s3.url, lambda request, _: seen.append(request)) as plain,
+        Proxy(s3.url, redirect, serving) as secure,
+    ):
+        for endpoint in f"http://{plain.address}", f"https://{secure.address}":
+            env = os.environ | s3.env | {"AWS_ENDPOINT": endpoint, "SSL_CERT_FILE": authority}
+            del env["AWS_ALLOW_HTTP"]
+            command = [BINARY, "backup", "--check", url]
+            done = subprocess.run(command, capture_output=True, timeout=PATIENCE, env=env)
+            assert (done.returncode, seen) == (1, [])

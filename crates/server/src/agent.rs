@@ -15,6 +15,7 @@ use crate::admin::{Admin, probes};
 use crate::folder::NodeFolder;
 use crate::inbox::InboxItem;
 use crate::lock;
+use crate::old_archives::OldArchives;
 use crate::supervisor::Supervisor;
 
 /// How often the roles' folders are measured.
@@ -28,6 +29,7 @@ pub(crate) async fn run(supervisor: &mut Supervisor, repair_after: Duration) -> 
     let (inbox, mut items) = (&admin.transport.local.agent, Vec::new());
     let keyring = admin.transport.local.keyring.as_ref();
     let (mut roles, mut effects) = (Vec::new(), Vec::new());
+    let mut old_archives = OldArchives::new(Arc::clone(&supervisor.folder), admin.index);
     while admin.cluster().membership(admin.index) != Membership::Removed {
         let _ = timeout_at(clock.deadline(agent.wake_at()), inbox.arrival()).await;
         inbox.take(&mut items);
@@ -45,7 +47,7 @@ pub(crate) async fn run(supervisor: &mut Supervisor, repair_after: Duration) -> 
             let answers = admin.roles().await.into_iter();
             roles = answers.filter_map(|it| Some(RoleReport::of(it.peer, &it.status?))).collect();
         }
-        let own = NodeReport {
+        let mut own = NodeReport {
             roles: roles.clone(),
             leftovers: supervisor.leftovers().await?,
             leftover_points: supervisor.leftover_points(),
@@ -53,6 +55,9 @@ pub(crate) async fn run(supervisor: &mut Supervisor, repair_after: Duration) -> 
             balancer_names: keyring.and_then(|it| it.status().balancer_names),
             ..NodeReport::default()
         };
+        if supervisor.is_saved {
+            old_archives.report(&admin.cluster(), &mut own);
+        }
         let retries_saving = !supervisor.is_saved && now >= agent.wake_at();
         let step = if supervisor.is_saved { Agent::step } else { Agent::step_unsaved };
         step(&mut agent, now, (&admin.cluster(), own), messages, &mut effects);
@@ -67,7 +72,10 @@ pub(crate) async fn run(supervisor: &mut Supervisor, repair_after: Duration) -> 
                 }
                 AgentEffect::Command(role, command) => _ = admin.command(role, command),
                 AgentEffect::Amend(hub, amendment) => _ = admin.offer(hub, Input::Amend(amendment)),
-                AgentEffect::Discard(role) => supervisor.discard(role).await?,
+                AgentEffect::Discard(role) => {
+                    old_archives.discard(&admin.cluster(), role);
+                    supervisor.discard(role).await?;
+                }
             }
         }
         if retries_saving {

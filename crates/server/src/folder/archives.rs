@@ -4,25 +4,46 @@
 //! copies that may all have been given the same wrong option. So the node's folder records the
 //! location.
 
+use std::collections::BTreeMap;
 use std::fs;
 use std::path::Path;
 
-use anyhow::{Result, bail, ensure};
-use meridian_model::Cluster;
+use anyhow::{Context, Result, bail, ensure};
+use meridian_model::cluster::{Membership, RoleName};
+use meridian_model::{Cluster, LogPoint, Peer, StoreKind};
 use meridian_stores::MANIFEST;
-use meridian_stores::s3::S3Folder;
+use meridian_stores::s3::{S3Folder, UnusedCopy};
 
+use super::NodeFolder;
+use super::disputes::is_disputed;
 use super::files::write_durably;
+use super::stamps::{ROLE_FILE, RoleOwner, Stamp};
 
 const RECORD: &str = "archive-url";
 
-/// The node's own folder under `root`. Fails if the archives were kept elsewhere before.
-pub(crate) fn locate(
+/// Where a node keeps its archives on S3.
+pub(super) struct S3Archives {
+    /// It has a folder for each node that uses the same bucket and prefix.
+    cluster: S3Folder,
+    pub(super) own: S3Folder,
+}
+
+/// What is on S3 that no role uses.
+#[derive(Default)]
+pub(crate) struct Survey {
+    /// The node's own old copies, with how far each had saved.
+    pub(crate) copies: BTreeMap<RoleName, (UnusedCopy, LogPoint)>,
+    /// One for each other folder, which only an operator may delete.
+    pub(crate) warnings: Vec<String>,
+}
+
+/// The node's place under `root`. Fails if the archives were kept elsewhere before.
+pub(super) fn locate(
     dir: &Path,
     cluster: &Cluster,
     node: usize,
     root: Option<&S3Folder>,
-) -> Result<Option<S3Folder>> {
+) -> Result<Option<S3Archives>> {
     let (id, name) = (format!("{:016x}", cluster.id().0), &cluster.nodes()[node].name);
     let (own, record) = (root.map(|root| root.join(&id).join(name)), dir.join(RECORD));
     let recorded = fs::exists(&record)?.then(|| fs::read_to_string(&record)).transpose()?;
@@ -45,5 +66,74 @@ pub(crate) fn locate(
         }
         (None, None) => {}
     }
-    Ok(own)
+    Ok(root.zip(own).map(|(root, own)| S3Archives { cluster: root.join(&id), own }))
+}
+
+impl NodeFolder {
+    pub(crate) fn keeps_archives_on_s3(&self) -> bool {
+        self.archives.is_some()
+    }
+
+    /// It changes nothing, and blocks for as long as S3 takes.
+    pub(crate) fn survey_s3(&self, cluster: &Cluster, node: usize) -> Result<Survey> {
+        let Some(S3Archives { cluster: all, own }) = &self.archives else {
+            return Ok(Survey::default());
+        };
+        let mut survey = Survey::default();
+        for name in own.folders().with_context(|| format!("cannot look for old copies in {own}"))? {
+            let Ok(role) = RoleName::try_from(name.replacen('-', "/", 1)) else { continue };
+            if cluster.nodes()[node].roles.contains(&role) {
+                continue;
+            }
+            let folder = own.join(&name);
+            let unreadable = || format!("cannot read the old copy in {folder}, so it is kept");
+            let found = self.old_copy(cluster, node, role, &folder).with_context(unreadable)?;
+            if let Some(copy) = found {
+                survey.copies.insert(role, copy);
+            } else if folder.has_history().with_context(unreadable)? {
+                survey.warnings.push(format!(
+                    "{folder} is no longer used, but is damaged or may hold what the log has lost; \
+                     it is left for an operator to delete"
+                ));
+            }
+        }
+        let is_removed = |other: &usize| {
+            cluster.membership(*other) == Membership::Removed
+                && cluster.region_of(*other) == cluster.region_of(node)
+        };
+        for removed in (0..cluster.nodes().len()).filter(is_removed) {
+            let folder = all.join(&cluster.nodes()[removed].name);
+            // This node may have no right to list another's folder.
+            if folder.has_history().unwrap_or(false) {
+                survey.warnings.push(format!(
+                    "{folder} has the archives of a node that was removed before it could delete \
+                     them; it is left for an operator to delete"
+                ));
+            }
+        }
+        Ok(survey)
+    }
+
+    /// `None` unless the copy has objects and a sound manifest, is stamped as this role's, and has not diverged from the log.
+    fn old_copy(
+        &self,
+        cluster: &Cluster,
+        node: usize,
+        role: RoleName,
+        folder: &S3Folder,
+    ) -> Result<Option<(UnusedCopy, LogPoint)>> {
+        let RoleName::Store(kind @ StoreKind::Archive, shard) = role else { return Ok(None) };
+        let peer = Peer::Store { region: cluster.region_of(node), kind, shard, copy: 0 };
+        if cluster.set_of(role).is_none() || is_disputed(&self.of(peer)) {
+            return Ok(None);
+        }
+        let Some(copy) = folder.unused_copy()? else { return Ok(None) };
+        let stamp = copy.read_beside(ROLE_FILE)?;
+        let stamp = RoleOwner::of(cluster, peer).check_bytes(stamp.as_deref(), &copy);
+        if !matches!(stamp, Ok(Stamp::Intact(()) | Stamp::Older(()))) {
+            return Ok(None);
+        }
+        let saved = copy.saved().ok();
+        Ok(saved.map(|mark| (copy, mark.destination().unwrap_or(mark.point()))))
+    }
 }

@@ -56,6 +56,11 @@ pub trait BlobStore: Send + Sync {
 
     /// A crash may undo the deletion.
     fn delete(&self, path: &str) -> Result<()>;
+
+    /// Deletes them in fewer requests, if that is any quicker.
+    fn delete_many(&self, paths: &[String]) -> Result<()> {
+        paths.iter().try_for_each(|path| self.delete(path))
+    }
 }
 
 /// Dropping an unfinished upload leaves no file.

@@ -140,7 +140,11 @@ impl ArchiveManifest {
 
 /// See [`crate::saved_in`].
 pub(crate) fn saved_in(folder: &Path) -> Result<Watermark> {
-    Ok(ArchiveManifest::parse(&FileSystem.read_whole(&folder.join(MANIFEST))?)?.saved)
+    saved_by(&FileSystem.read_whole(&folder.join(MANIFEST))?)
+}
+
+pub(crate) fn saved_by(manifest: &[u8]) -> Result<Watermark> {
+    Ok(ArchiveManifest::parse(manifest)?.saved)
 }
 
 #[derive(Serialize, Deserialize)]

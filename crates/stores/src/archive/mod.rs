@@ -52,6 +52,8 @@ use std::time::Duration;
 
 pub use blob_store::{BlobStore, Upload};
 pub use catalog::MANIFEST;
+#[cfg(feature = "s3")]
+pub(crate) use catalog::saved_by;
 pub(crate) use catalog::saved_in;
 use catalog::{ArchiveSizes, Catalog};
 use columns::Provenance;
@@ -215,7 +217,14 @@ fn writes_of<'a>(batch: &'a FeedBatch, regions: &'a [Name]) -> impl Iterator<Ite
     })
 }
 
-fn is_in_a_folder(path: &str) -> bool {
+/// Leaves an empty archive in place of whatever `blobs` has.
+#[cfg(feature = "s3")]
+pub(crate) fn erase(blobs: &dyn BlobStore) -> Result<()> {
+    Catalog::default().commit(blobs, ArchiveSizes::new(&crate::Tuning::default()))?;
+    blobs.delete_many(&Vec::from_iter(blobs.list("")?.into_keys().filter(|it| is_in_a_folder(it))))
+}
+
+pub(crate) fn is_in_a_folder(path: &str) -> bool {
     path.split_once('/').is_some_and(|(folder, _)| FOLDERS.contains(&folder))
         && path != object::NOTICE
 }

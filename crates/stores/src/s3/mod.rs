@@ -16,6 +16,7 @@
 mod blob_store;
 #[cfg(test)]
 mod tests;
+mod unused;
 
 use std::fmt;
 use std::sync::{Arc, LazyLock, Mutex};
@@ -29,6 +30,7 @@ use object_store::{ObjectStore, ObjectStoreExt, PutMode, PutPayload, RetryConfig
 use tokio::runtime::{Builder, Runtime};
 
 use self::blob_store::S3BlobStore;
+pub use self::unused::UnusedCopy;
 use crate::{BlobStore, StoreError, lock};
 
 /// A request that fails is retried this often, and for this long, before the copy starts again

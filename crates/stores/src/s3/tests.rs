@@ -360,3 +360,21 @@ fn a_task_may_wait_for_any_number_of_requests_without_yielding() {
     });
     ended.recv_timeout(Duration::from_secs(60)).expect("it hangs");
 }
+
+#[test]
+fn an_unused_copy_is_deleted_unless_it_has_been_opened_since_it_was_examined() {
+    let server = Arc::<FaultyServer>::default();
+    let folder = server.folder();
+    save(&*open(&folder), 5).unwrap();
+    let examined = folder.unused_copy().unwrap().unwrap();
+    assert_eq!(examined.saved().unwrap().fold.0, 5);
+    open(&folder);
+    examined.delete().unwrap_err();
+    assert_intact(&folder, 5);
+
+    folder.unused_copy().unwrap().unwrap().delete().unwrap();
+    assert!(!folder.has_history().unwrap());
+    save(&*open(&folder), 2).unwrap();
+    server.repeat_deletes();
+    assert_intact(&folder, 2);
+}

@@ -1,0 +1,90 @@
+"""The objects of an archive on S3 go when its copy has moved or been resharded, and not before."""
+
+import shutil
+from contextlib import ExitStack
+
+from harness import Cluster, Process, eventually
+from test_backup import call
+from test_backup_faults import fill
+from test_postgres import Small
+from test_s3 import history
+
+
+def objects(s3, own, folder):
+    return {key for key in s3.list(own) if f"/{folder}/" in key and key.endswith(".parquet")}
+
+
+def fill_and_save(cluster, tmp_path):
+    fill(cluster)
+    shutil.rmtree(tmp_path / "makes-a-save", ignore_errors=True)
+    cluster.run("backup", "--to", tmp_path / "makes-a-save")
+    return history(cluster.client(), "shipment/1")
+
+
+def with_a_node_for_archives(s3, own, tmp_path, stack):
+    env = s3.env | {"MERIDIAN_ARCHIVE": f"s3://{s3.BUCKET}/{own.rstrip('/')}"}
+    cluster = Small(tmp_path / "cluster", stack, "", env)
+    other = cluster.add("other", roles=["archive/0", "archive/1"])
+    spare = cluster.add("spare", roles=["gateway"])
+    cluster.describe(["main", "other", "spare"])
+    for node in cluster.main, other, spare:
+        stack.enter_context(node)
+    cluster.run("init", "--found")
+    return cluster, other
+
+
+def test_a_reshard_deletes_the_objects_of_the_old_shards(s3, own, tmp_path):
+    url = f"s3://{s3.BUCKET}/{own}archives"
+    with Cluster.alone(tmp_path / "node", "--archive", url, env=s3.env) as node:
+        before = fill_and_save(node, tmp_path)
+        assert objects(s3, own, "archive-0")
+        node.run("reshard", "--archive", "2")
+        eventually("they are deleted", lambda: not objects(s3, own, "archive-0"))
+        assert history(node.restart().client(), "shipment/1") == before
+
+
+def test_a_node_deletes_its_objects_before_it_is_removed(s3, own, tmp_path):
+    with ExitStack() as stack:
+        cluster, _ = with_a_node_for_archives(s3, own, tmp_path, stack)
+        before = fill_and_save(cluster, tmp_path)
+        eventually("it has saved", lambda: objects(s3, own, "other"))
+        cluster.run("node", "remove", "other")
+        assert not objects(s3, own, "other")
+        assert history(cluster.client(), "shipment/1") == before
+
+
+def test_the_objects_of_a_node_that_was_removed_while_down_are_named(s3, own, tmp_path):
+    with ExitStack() as stack:
+        cluster, other = with_a_node_for_archives(s3, own, tmp_path, stack)
+        fill_and_save(cluster, tmp_path)
+        kept = eventually("it has saved", lambda: objects(s3, own, "other"))
+        other.kill()
+        cluster.run("node", "remove", "other")
+        cluster.main.until_logged("/other has the archives of a node that was removed")
+        assert kept <= objects(s3, own, "other")
+
+
+def test_an_old_copy_that_has_what_the_log_has_lost_is_kept_and_named(s3, own, tmp_path):
+    url = f"s3://{s3.BUCKET}/{own}archives"
+    with Cluster.alone(tmp_path / "node", "--archive", url, env=s3.env) as node:
+        fill_and_save(node, tmp_path)
+        node.kill()
+        shutil.copytree(node.dir, tmp_path / "earlier")
+        earlier = {key: s3.get(key) for key in s3.list(own)}
+        fill_and_save(node.start(), tmp_path)
+        node.kill()
+        lost = {key: s3.get(key) for key in s3.list(own)}
+
+        shutil.rmtree(node.dir)
+        (tmp_path / "earlier").rename(node.dir)
+        for key, body in earlier.items():
+            s3.put(key, body)
+        call(node.start(), "write", entity="a", set={"n": 1})
+        node.run("reshard", "--archive", "2")
+        eventually("they are deleted", lambda: not objects(s3, own, "archive-0"))
+        node.kill()
+        for key, body in lost.items():
+            s3.put(key, body)
+        Process.start(node)
+        node.until_logged("old folder of archive/0 holds what the log has lost")
+        assert lost.keys() <= s3.list(own).keys()
