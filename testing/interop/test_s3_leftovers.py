@@ -1,5 +1,7 @@
 """The objects of an archive on S3 go when its copy has moved or been resharded, and not before."""
 
+# mypy: allow-untyped-defs
+
 import shutil
 from contextlib import ExitStack
 
