@@ -34,6 +34,9 @@ ATTRIBUTES = {
     "text": ["description"],
     "transactional": ["slot", "holder"],
 }
+EDITION = 2
+"""The newest edition of the recorded release. With an older one, `init --found` would log an
+upgrade, and with it the nodes' ports, which a test must be free to replace."""
 ROUNDS = 4
 PAUSE = 24
 """Seconds between rounds. Stores save every 20, so each round is an archive's object, and logs are
@@ -55,7 +58,7 @@ def layout(regions: list[str], replicas: int, *, secure: bool = False) -> str:
     """Two stripes and two shards of each store. `Site` fills in the ports."""
     kinds = ["kv", "index", "archive", "stream"]
     stores = [f"{kind}/{shard}" for kind in kinds for shard in range(2)]
-    text = f"id = {random.getrandbits(60)}\nregions = {json.dumps(regions)}\n"
+    text = f"id = {random.getrandbits(60)}\nedition = {EDITION}\nregions = {json.dumps(regions)}\n"
     text += f"replicas = {replicas}\nstripes = 2\nsecure = {json.dumps(secure)}\n[shards]\n"
     text += "".join(f"{kind} = 2\n" for kind in kinds) + "[attributes]\n"
     text += "".join(f"{use} = {json.dumps(names)}\n" for use, names in ATTRIBUTES.items())

@@ -1,10 +1,15 @@
-"""A restore goes neither by what release 0.2.0 may have spoiled, nor into its edition."""
+"""A restore goes neither by what release 0.2.0 may have spoiled, nor into its nodes."""
 
 import json
+import re
+import threading
+import tomllib
 from collections.abc import Callable
 from contextlib import ExitStack
+from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
 from pathlib import Path
 
+import httpx
 import pytest
 
 from harness import Cluster
@@ -53,6 +58,27 @@ def test_an_old_backup_is_not_extended_and_restores_only_with_vouch(
     assert meridian(*restore, "--vouch")["restored_through"] == last
 
 
+def pass_off_as_edition_1(file, stack):
+    """Returns a cluster file by which its one node says that it writes edition 1, as 0.2.0 does."""
+    api = tomllib.loads(file.read_text())["nodes"][0]["api"]
+
+    class Front(BaseHTTPRequestHandler):
+        def do_GET(self):
+            answer = httpx.get(f"http://{api}{self.path}", trust_env=False).json()
+            if self.path == "/admin/status":
+                answer["editions"] = {"newest": 1, "required": 1, "written": 1}
+            self.send_response(200)
+            self.end_headers()
+            self.wfile.write(json.dumps(answer).encode())
+
+    front = stack.enter_context(ThreadingHTTPServer(("127.0.0.1", 0), Front))
+    threading.Thread(target=front.serve_forever).start()
+    stack.callback(front.shutdown)
+    fronted = file.with_name("fronted.toml")
+    fronted.write_text(file.read_text().replace(api, f"127.0.0.1:{front.server_port}"))
+    return fronted
+
+
 def test_no_restore_goes_into_an_edition_that_would_run_a_resend_again(tmp_path: Path) -> None:
     request = {"entity": "a", "set": {"n": 1}, "id": {"client": "depot", "sequence": 1}}
     with Cluster.alone(tmp_path / "old") as old:
@@ -61,11 +87,10 @@ def test_no_restore_goes_into_an_edition_that_would_run_a_resend_again(tmp_path:
     with ExitStack() as stack:
         new = Small(tmp_path / "new", stack, "")
         new.describe(["main"])
-        new.file.write_text(new.file.read_text().replace("edition = 2", "edition = 1"))
+        new.file.write_text(re.sub(r"edition = \d+", "edition = 1", new.file.read_text()))
         stack.enter_context(new.main)
         new.run("init", "--found")
-        restore = "restore", "--from", tmp_path / "backup", "--cluster", new.file
-        assert "upgrade finish" in refusal(*restore)
-        new.run("upgrade", "finish")
-        assert "error" not in meridian(*restore)
+        restore = "restore", "--from", tmp_path / "backup", "--cluster"
+        assert "upgrade finish" in refusal(*restore, pass_off_as_edition_1(new.file, stack))
+        assert "error" not in meridian(*restore, new.file)
         assert call(new, "write", **request)["error"]["code"] == "too_old"

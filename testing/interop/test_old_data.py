@@ -25,6 +25,8 @@ from servers import S3, Postgres, postgres_programs
 OPAQUE = {"bookmark", "stamp", "next_page", "message"}
 """Fields whose text may change. The old bookmarks and page tokens are sent, and must still work."""
 
+FOLDER_VERSION_OF_EDITION_2 = 6
+
 
 def assert_covers(now: Any, then: Any, path: str) -> None:
     """`now` is `then`, to the type of each number, but for new fields of the API's own."""
@@ -208,10 +210,10 @@ class Comparison:
         self.site.start()
         self.check_everything()
         # `node.stamp` is the disk's identity. Raising the others makes earlier releases refuse the
-        # folder. They stay for the last release, which can return until the upgrade is finished.
+        # folder. Those of edition 2 stay, so that 0.3.0 can return until the upgrade is finished.
         for path, old in self.stamps.items():
             if "bucket" not in path.parts:
-                stays = path.name == "node.stamp" or self.site.folder.name == RELEASES[-1]
+                stays = path.name == "node.stamp" or old[0] == FOLDER_VERSION_OF_EDITION_2
                 assert (path.read_bytes() == old) == stays, path
         if not self.late:
             self.check_digests()
