@@ -10,7 +10,7 @@ An independent attempt to break the fixes dropped `versions` under a publication
 The node publishes nothing. It takes `shards` out instead, so the subscriber gets no later position.
 
 ## Test
-`testing/interop/test_postgres_views.py`, `test_a_logical_subscriber_mixes_no_dropped_table_with_its_successor`.
+`testing/interop/test_postgres_subscribers.py`. The node no longer unpublishes anything: [the subscriber checks its own rows](../postgres-subscribers.md).
 
 ## Cost
 Such a subscriber must be set up anew.

@@ -10,7 +10,7 @@ The subscriber is told nothing of a dropped table, and went on receiving `shards
 A node that makes `versions` beside an existing `shards` truncates it, for subscribers that get every table. It takes `shards` out of the publications that name it, [since adding `versions` was unsafe](republish-drops-a-row-filter.md).
 
 ## Test
-`testing/interop/test_postgres_views.py`, `test_a_logical_subscriber_mixes_no_dropped_table_with_its_successor`.
+`testing/interop/test_postgres_subscribers.py`. The node no longer unpublishes anything: [the subscriber checks its own rows](../postgres-subscribers.md).
 
 ## Cost
 If the node's role does not own such a publication, the copy does not open until `shards` is taken out of it. A publication that leaves out truncations, or a `versions` that somebody else makes again, is not covered.

@@ -66,22 +66,16 @@ def test_a_logical_subscriber_refuses_until_it_has_both_tables(tmp_path: Path) -
         eventually("it has both", lambda: write(cluster) and copy.query(COUNT) == (1,))
 
 
-@pytest.mark.parametrize("published", ["ALL TABLES", "TABLE meridian.versions, meridian.shards"])
-def test_a_logical_subscriber_mixes_no_dropped_table_with_its_successor(
-    tmp_path: Path, published: str
+def test_a_subscriber_to_every_table_goes_on_with_a_dropped_tables_successor(
+    tmp_path: Path,
 ) -> None:
     with ExitStack() as stack:
         source, copy = publisher_and_subscriber(stack)
         cluster = Small(tmp_path, stack, source.url).found().grow()
         source.at(write(cluster))
-        subscribe(source, copy, published)
+        subscribe(source, copy, "ALL TABLES")
         eventually("it follows", lambda: write(cluster) and copy.query(COUNT) == (1,))
         assert source.query("DROP TABLE meridian.versions CASCADE") == ()
         position = write(cluster, "b")
-        if published != "ALL TABLES":
-            source.at(position)
-            assert source.query("SELECT count(*) FROM pg_publication_tables") == (0,)
-            assert not has_reached(copy, position)
-            return
         eventually("it goes on", lambda: write(cluster) and has_reached(copy, position))
         assert eventually("it answers", lambda: write(cluster) and copy.query(COUNT)) == (2,)

@@ -14,6 +14,7 @@
 //! - The shard's row has a checksum of its versions, which opening, a scrub and a checkpoint verify.
 //!   If anybody else writes to those, a trigger revokes every token, so the copy is opened again.
 //! - A get or a scan verifies the ranges of rows that it has used, so it notices a lost one.
+//! - A logical subscriber [checks its own rows](version_8.sql) against the shards' checksums.
 
 mod address;
 mod connection;
@@ -23,7 +24,6 @@ mod ranges;
 mod read;
 mod row;
 mod store;
-mod subscribers;
 mod tls;
 mod write;
 
@@ -155,4 +155,6 @@ pub fn describe_formats(formats: &mut impl FormatRegistry) {
     formats.shape::<crate::exchange::EntityVersion>(Format::Postgres, "state");
     let tables = codec::fingerprint(include_str!("tables.sql"));
     formats.sample(Format::Postgres, "hash of tables.sql", &tables.to_le_bytes());
+    let additions = codec::fingerprint(migration::VERSION_8);
+    formats.sample(Format::Postgres, "hash of version_8.sql", &additions.to_le_bytes());
 }

@@ -97,9 +97,10 @@ impl StoreDisk {
 
     pub(crate) fn copy(&self) -> Self {
         let (copy, tables) = (Self::fallible(), include_str!("../../src/postgres/tables.sql"));
+        let additions = include_str!("../../src/postgres/version_8.sql");
         let (from, to) = (&self.schema, &copy.schema);
         copy.sql(&format!(
-            "CREATE SCHEMA {to}; {tables}
+            "CREATE SCHEMA {to}; {tables} {additions}
              INSERT INTO shards TABLE {from}.shards; INSERT INTO versions TABLE {from}.versions"
         ));
         copy
