@@ -156,6 +156,7 @@ def test_the_servers_time_limits_do_not_apply_to_a_node(
             INSERT INTO public.seen SELECT ARRAY(SELECT name {limits} AND setting <> '0');
             RETURN NULL;
         END $$;
-        CREATE TRIGGER note_limits AFTER UPDATE ON meridian.shards EXECUTE FUNCTION note_limits()""")
+        CREATE TRIGGER note_limits AFTER UPDATE ON meridian.shards
+            EXECUTE FUNCTION note_limits()""")
     write(cluster)
     assert eventually("the node commits", lambda: tables.query("TABLE public.seen")) == ([],)

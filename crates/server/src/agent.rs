@@ -15,7 +15,7 @@ use crate::admin::{Admin, probes};
 use crate::folder::NodeFolder;
 use crate::inbox::InboxItem;
 use crate::lock;
-use crate::old_archives::OldArchives;
+use crate::old_copies::OldCopies;
 use crate::supervisor::Supervisor;
 
 /// How often the roles' folders are measured.
@@ -29,7 +29,7 @@ pub(crate) async fn run(supervisor: &mut Supervisor, repair_after: Duration) -> 
     let (inbox, mut items) = (&admin.transport.local.agent, Vec::new());
     let keyring = admin.transport.local.keyring.as_ref();
     let (mut roles, mut effects) = (Vec::new(), Vec::new());
-    let mut old_archives = OldArchives::new(Arc::clone(&supervisor.folder), admin.index);
+    let mut old_copies = OldCopies::new(Arc::clone(&supervisor.folder), admin.index);
     while admin.cluster().membership(admin.index) != Membership::Removed {
         let _ = timeout_at(clock.deadline(agent.wake_at()), inbox.arrival()).await;
         inbox.take(&mut items);
@@ -56,7 +56,7 @@ pub(crate) async fn run(supervisor: &mut Supervisor, repair_after: Duration) -> 
             ..NodeReport::default()
         };
         if supervisor.is_saved {
-            old_archives.report(&admin.cluster(), &mut own);
+            old_copies.report(&admin.cluster(), &mut own);
         }
         let retries_saving = !supervisor.is_saved && now >= agent.wake_at();
         let step = if supervisor.is_saved { Agent::step } else { Agent::step_unsaved };
@@ -73,7 +73,7 @@ pub(crate) async fn run(supervisor: &mut Supervisor, repair_after: Duration) -> 
                 AgentEffect::Command(role, command) => _ = admin.command(role, command),
                 AgentEffect::Amend(hub, amendment) => _ = admin.offer(hub, Input::Amend(amendment)),
                 AgentEffect::Discard(role) => {
-                    old_archives.discard(&admin.cluster(), role);
+                    old_copies.discard(&admin.cluster(), role);
                     supervisor.discard(role).await?;
                 }
             }

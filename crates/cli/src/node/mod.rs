@@ -78,6 +78,9 @@ pub(crate) async fn run(context: &GlobalArgs, command: NodeCommand) -> Result<Ex
             "warning: a gateway may lack the balancers' names, so run `meridian secrets renew`: {error:#}"
         ));
     }
+    if let Some(warning) = request.rows_left_in_postgres(&cluster)? {
+        note(format_args!("warning: {warning}"));
+    }
     let added = Vec::from_iter(request.newcomers.iter().map(|node| node.name.as_str()));
     let outcomes = added.iter().map(|name| format!("{name} has been added.\n"));
     let mut text: String = outcomes.collect();

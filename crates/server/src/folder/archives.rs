@@ -4,7 +4,6 @@
 //! copies that may all have been given the same wrong option. So the node's folder records the
 //! location.
 
-use std::collections::BTreeMap;
 use std::fs;
 use std::path::Path;
 
@@ -12,12 +11,13 @@ use anyhow::{Context, Result, bail, ensure};
 use meridian_model::cluster::{Membership, RoleName};
 use meridian_model::{Cluster, LogPoint, Peer, StoreKind};
 use meridian_stores::MANIFEST;
-use meridian_stores::s3::{S3Folder, UnusedCopy};
+use meridian_stores::s3::S3Folder;
 
 use super::NodeFolder;
 use super::disputes::is_disputed;
 use super::files::write_durably;
 use super::stamps::{ROLE_FILE, RoleOwner, Stamp};
+use crate::old_copies::{OldCopy, Survey};
 
 const RECORD: &str = "archive-url";
 
@@ -26,15 +26,6 @@ pub(super) struct S3Archives {
     /// It has a folder for each node that uses the same bucket and prefix.
     cluster: S3Folder,
     pub(super) own: S3Folder,
-}
-
-/// What is on S3 that no role uses.
-#[derive(Default)]
-pub(crate) struct Survey {
-    /// The node's own old copies, with how far each had saved.
-    pub(crate) copies: BTreeMap<RoleName, (UnusedCopy, LogPoint)>,
-    /// One for each other folder, which only an operator may delete.
-    pub(crate) warnings: Vec<String>,
 }
 
 /// The node's place under `root`. Fails if the archives were kept elsewhere before.
@@ -121,7 +112,7 @@ impl NodeFolder {
         node: usize,
         role: RoleName,
         folder: &S3Folder,
-    ) -> Result<Option<(UnusedCopy, LogPoint)>> {
+    ) -> Result<Option<(OldCopy, LogPoint)>> {
         let RoleName::Store(kind @ StoreKind::Archive, shard) = role else { return Ok(None) };
         let peer = Peer::Store { region: cluster.region_of(node), kind, shard, copy: 0 };
         if cluster.set_of(role).is_none() || is_disputed(&self.of(peer)) {
@@ -134,6 +125,6 @@ impl NodeFolder {
             return Ok(None);
         }
         let saved = copy.saved().ok();
-        Ok(saved.map(|mark| (copy, mark.destination().unwrap_or(mark.point()))))
+        Ok(saved.map(|mark| (OldCopy::OnS3(copy), mark.destination().unwrap_or(mark.point()))))
     }
 }

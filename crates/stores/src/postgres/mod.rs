@@ -19,6 +19,7 @@
 mod address;
 mod connection;
 mod durability;
+mod leftovers;
 mod migration;
 mod ranges;
 mod read;
@@ -27,16 +28,20 @@ mod store;
 mod tls;
 mod write;
 
+use std::collections::BTreeMap;
 use std::path::Path;
 use std::sync::{Arc, Mutex};
 
 use anyhow::{Context, Result, ensure};
 use meridian_model::cluster::RoleName;
-use meridian_model::{Cluster, ClusterId, Format, FormatRegistry, Peer, StoreKind, codec};
+use meridian_model::{
+    Buckets, Cluster, ClusterId, Format, FormatRegistry, Peer, Shard, StoreKind, codec,
+};
 use meridian_protocol::BootId;
 
 use self::address::{PgHost, PgUrl};
 use self::connection::PgConnection;
+pub use self::leftovers::PgLeftover;
 use self::ranges::RangeChecksums;
 use crate::{Store, StoreError, StoreSpec};
 
@@ -52,6 +57,7 @@ pub struct PgShard {
     /// Its place in its set.
     shard: u16,
     shards: u16,
+    buckets: Buckets,
 }
 
 impl PgShard {
@@ -62,6 +68,20 @@ impl PgShard {
         else {
             return Ok(None);
         };
+        Self::at(cluster, host, url, shard).map(Some)
+    }
+
+    /// Where the node would have kept each serving shard that it does not have, if it has a database.
+    pub fn not_placed_on(cluster: &Cluster, host: usize) -> Result<BTreeMap<RoleName, Self>> {
+        let node = &cluster.nodes()[host];
+        let Some(url) = &node.postgres else { return Ok(BTreeMap::new()) };
+        let shards =
+            cluster.shards(StoreKind::Kv).map(|it| (RoleName::Store(StoreKind::Kv, it), it));
+        let absent = shards.filter(|(role, _)| !node.roles.contains(role));
+        absent.map(|(role, shard)| Ok((role, Self::at(cluster, host, url, shard)?))).collect()
+    }
+
+    fn at(cluster: &Cluster, host: usize, url: &str, shard: Shard) -> Result<Self> {
         let node = cluster.nodes()[host].name.clone();
         let malformed = || format!("{node}'s `postgres` is malformed");
         let mut url = PgUrl::parse(url).with_context(malformed)?;
@@ -73,17 +93,19 @@ impl PgShard {
             url.config.password(password);
         }
         let database = url.hosts().with_context(malformed)?;
-        let set = cluster.set_of(peer).expect("the cluster has this copy");
+        let role = RoleName::Store(StoreKind::Kv, shard);
+        let set = cluster.set_of(role).expect("the cluster has this shard");
+        let buckets = set.buckets(shard);
         let (shard, shards) = (set.nth(shard).expect("it is of that set"), set.count);
         let is_kv = |role: &RoleName| matches!(role, RoleName::Store(StoreKind::Kv, _));
         let predecessors = cluster.nodes().iter().filter(|it| {
             it.region == cluster.nodes()[host].region
                 && it.postgres.is_some()
-                && !it.roles.contains(&peer.into())
+                && !it.roles.contains(&role)
                 && (it.postgres == cluster.nodes()[host].postgres || !it.roles.iter().any(is_kv))
         });
         let predecessors = predecessors.map(|it| it.name.clone()).collect();
-        Ok(Some(Self { database, cluster: cluster.id(), node, predecessors, shard, shards }))
+        Ok(Self { database, cluster: cluster.id(), node, predecessors, shard, shards, buckets })
     }
 
     /// Opens the copy as it was last committed, or an empty one. While it is being seeded, it keeps
@@ -106,10 +128,15 @@ impl PgShard {
     /// Why the copy would be refused its schema. `None` also if the database cannot be asked, as when
     /// it is on the `localhost` of a node that is not on this machine.
     pub fn other_owner(&self, is_node_here: bool) -> Option<String> {
-        if !is_node_here && self.database.iter().any(|host| host.is_loopback()) {
+        if !is_node_here && self.is_on_loopback() {
             return None;
         }
         write::other_owner(&mut PgConnection::open(&self.database).ok()?, self).ok()?
+    }
+
+    /// Whether its URL leads each machine to a database of its own.
+    pub fn is_on_loopback(&self) -> bool {
+        self.database.iter().any(|host| host.is_loopback())
     }
 
     /// Makes the copy empty. Its rows stay, unread, until the log or a sibling replaces them.

@@ -1,7 +1,7 @@
-//! Finds the copies of the archive that a node has left on S3, and deletes them when the steward says so.
+//! Finds the copies that a node has left on S3 or in PostgreSQL, and deletes them when the steward says so.
 //!
 //! Such a copy is reported as a leftover, as an old folder on the node's disk is, so the same rules decide
-//! when it goes. **One that is not deleted is named in the node's log.** No request to S3 is awaited by the
+//! when it goes. **One that is not deleted is named in the node's log.** No request to either is awaited by the
 //! caller, since a node that answered no poll would be taken for dead.
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -12,20 +12,34 @@ use anyhow::{Context, Result};
 use meridian_model::cluster::{Membership, RoleName, Version};
 use meridian_model::{Cluster, LogPoint, Position, StoreKind, Timeline};
 use meridian_steward::NodeReport;
+use meridian_stores::postgres::{PgLeftover, PgShard};
 use meridian_stores::s3::UnusedCopy;
 use tokio::sync::oneshot::{self, error::TryRecvError};
 use tokio::time::Instant;
 
 use crate::folder::NodeFolder;
-use crate::folder::archives::Survey;
 
-/// S3 is asked again this often, while a copy is left there or the last request has failed.
+/// The server is asked again this often, while a copy is left there or the last request has failed.
 const SURVEY_EVERY: Duration = Duration::from_secs(60);
 
 /// No log has this point or rules it out, so a steward waits, and orders nothing.
 const UNKNOWN: LogPoint = LogPoint { position: Position(u64::MAX), timeline: Timeline(u64::MAX) };
 
-pub(crate) struct OldArchives {
+pub(crate) enum OldCopy {
+    OnS3(UnusedCopy),
+    InPostgres(PgLeftover),
+}
+
+/// What is on a node's servers that no role uses.
+#[derive(Default)]
+pub(crate) struct Survey {
+    /// The node's own old copies, with how far each had saved.
+    pub(crate) copies: BTreeMap<RoleName, (OldCopy, LogPoint)>,
+    /// One for each other copy, which only an operator may delete.
+    pub(crate) warnings: Vec<String>,
+}
+
+pub(crate) struct OldCopies {
     folder: Arc<NodeFolder>,
     node: usize,
     /// The configuration that the last survey went by, and when that survey began.
@@ -34,11 +48,11 @@ pub(crate) struct OldArchives {
     survey: Option<oneshot::Receiver<Result<Survey>>>,
     has_failed: bool,
     /// With how far each had saved.
-    copies: BTreeMap<RoleName, (UnusedCopy, LogPoint)>,
+    copies: BTreeMap<RoleName, (OldCopy, LogPoint)>,
     logged: BTreeSet<String>,
 }
 
-impl OldArchives {
+impl OldCopies {
     pub(crate) fn new(folder: Arc<NodeFolder>, node: usize) -> Self {
         let (surveyed, survey, has_failed, copies, logged) = Default::default();
         Self { folder, node, surveyed, survey, has_failed, copies, logged }
@@ -47,7 +61,7 @@ impl OldArchives {
     /// Adds the old copies to the node's report. Every role that `cluster` does not give the node must
     /// have closed.
     pub(crate) fn report(&mut self, cluster: &Arc<Cluster>, own: &mut NodeReport) {
-        if !self.folder.keeps_archives_on_s3() {
+        if !self.folder.keeps_archives_on_s3() && cluster.nodes()[self.node].postgres.is_none() {
             return;
         }
         self.collect_survey();
@@ -81,19 +95,17 @@ impl OldArchives {
         }
     }
 
-    fn begin_survey(&mut self, cluster: &Arc<Cluster>, needless: Option<(RoleName, UnusedCopy)>) {
+    fn begin_survey(&mut self, cluster: &Arc<Cluster>, needless: Option<(RoleName, OldCopy)>) {
         let (sender, receiver) = oneshot::channel();
         (self.surveyed, self.survey) = (Some((cluster.version(), Instant::now())), Some(receiver));
         self.copies.clear();
         let (folder, cluster, node) = (Arc::clone(&self.folder), Arc::clone(cluster), self.node);
         let survey = move || {
             if let Some((role, copy)) = needless {
-                let place = copy.to_string();
-                copy.delete()
-                    .with_context(|| format!("cannot delete {place}, which nothing needs"))?;
-                tracing::info!(%role, "deleted the objects of an old copy, in {place}");
+                copy.delete(role)?;
             }
-            folder.survey_s3(&cluster, node)
+            let mut survey = folder.survey_s3(&cluster, node)?;
+            survey.add_postgres(&cluster, node).map(|()| survey)
         };
         // A runtime would wait for its own threads as the node stops.
         std::thread::spawn(move || sender.send(survey()).map_err(drop));
@@ -118,5 +130,38 @@ impl OldArchives {
                 tracing::warn!("{warning}");
             }
         }
+    }
+}
+
+impl OldCopy {
+    fn delete(self, role: RoleName) -> Result<()> {
+        let (what, place, deleted) = match self {
+            Self::OnS3(copy) => ("objects", copy.to_string(), copy.delete()),
+            Self::InPostgres(rows) => ("rows", "PostgreSQL".to_owned(), rows.delete()),
+        };
+        deleted.with_context(|| {
+            format!("cannot delete the old {role} in {place}, which nothing needs")
+        })?;
+        tracing::info!(%role, "deleted the {what} of an old copy, in {place}");
+        Ok(())
+    }
+}
+
+impl Survey {
+    fn add_postgres(&mut self, cluster: &Cluster, node: usize) -> Result<()> {
+        for (role, place) in PgShard::not_placed_on(cluster, node)? {
+            match place.leftover().context("cannot look for old copies in PostgreSQL")? {
+                Some(rows) if rows.is_disputed => self.warnings.push(format!(
+                    "the old rows of {role} in PostgreSQL hold what the log has lost; they are left \
+                     for an operator to delete"
+                )),
+                Some(rows) => {
+                    let point = rows.point();
+                    self.copies.insert(role, (OldCopy::InPostgres(rows), point));
+                }
+                None => {}
+            }
+        }
+        Ok(())
     }
 }
