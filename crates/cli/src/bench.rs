@@ -70,7 +70,7 @@ pub(crate) struct BenchArgs {
     #[arg(long, value_name = "N", requires = "listen", value_parser = 1..=1_024)]
     machines: Option<i64>,
     /// Where the first machine waits for the others
-    #[arg(long, value_name = "HOST:PORT", requires = "machines")]
+    #[arg(long, value_name = "HOST:PORT", requires = "machines", conflicts_with = "join")]
     listen: Option<String>,
     /// Share the run of the first machine, which listens here
     #[arg(long, value_name = "HOST:PORT", conflicts_with_all = ["machines", "start_at"])]

@@ -29,7 +29,9 @@ mod vouch;
 use std::process::ExitCode;
 use std::sync::LazyLock;
 
-use clap::{CommandFactory, Parser, Subcommand};
+use clap::error::ErrorKind;
+use clap::parser::ValueSource;
+use clap::{CommandFactory, FromArgMatches, Parser, Subcommand};
 use git_version::git_version;
 
 use crate::context::{Exit, GlobalArgs};
@@ -116,7 +118,7 @@ enum CliCommand {
 
 fn main() -> ExitCode {
     heap::configure();
-    let exit = match Cli::try_parse() {
+    let exit = match parse() {
         Ok(cli) => run(cli),
         Err(usage) if usage.use_stderr() => usage.exit(),
         Err(help) => {
@@ -126,6 +128,35 @@ fn main() -> ExitCode {
     };
     // Any other code says more: what became of a request.
     if exit == Exit::Success && output::is_lost() { Exit::Error } else { exit }.into()
+}
+
+/// The parser offers the global options to every command. This refuses one that is typed for a command
+/// which would ignore it. Its environment variable may be meant for other commands, and is let be.
+fn parse() -> Result<Cli, clap::Error> {
+    let mut parser = Cli::command();
+    let matches = parser.try_get_matches_from_mut(std::env::args_os())?;
+    let cli = Cli::from_arg_matches(&matches).map_err(|error| error.format(&mut parser))?;
+    let (ignored, why): (&[&str], _) = match &cli.command {
+        #[cfg(feature = "lab")]
+        CliCommand::Demo(_) => {
+            (&["cluster", "secrets", "token_file"], "`demo`, which makes its own in --dir")
+        }
+        CliCommand::Start(args) if args.is_bare() => (
+            &["secrets", "token_file"],
+            "a bare `start`, which has no TLS or tokens; see `meridian init`",
+        ),
+        CliCommand::Restore(args) if args.dir.is_some() => {
+            (&["cluster", "secrets", "token_file"], "--dir, which makes a cluster of its own")
+        }
+        _ => return Ok(cli),
+    };
+    match ignored.iter().find(|id| matches.value_source(id) == Some(ValueSource::CommandLine)) {
+        Some(id) => {
+            let message = format!("--{} cannot be used with {why}", id.replace('_', "-"));
+            Err(parser.error(ErrorKind::ArgumentConflict, message))
+        }
+        None => Ok(cli),
+    }
 }
 
 fn run(Cli { context, command }: Cli) -> Exit {

@@ -33,10 +33,12 @@ const FIRST_WARNING: Duration = Duration::from_secs(3);
 /// In a bare `start`'s folder, from when that is new until its cluster has been bootstrapped.
 const FOUNDING_FILE: &str = "founding";
 
+// The parser waives `requires` beside an option that conflicts with the required one. So whatever
+// requires `--node` must repeat its conflict.
 #[derive(clap::Args)]
 pub(crate) struct StartArgs {
     /// Fetch the configuration from the node that serves clients here, and not from a cluster file
-    #[arg(long, value_name = "HOST:PORT", requires = "node")]
+    #[arg(long, value_name = "HOST:PORT", requires = "node", conflicts_with = "attributes")]
     join: Option<String>,
     /// Rebuild elsewhere the roles of a node that has been silent for this long. Give every node the same
     #[arg(long, env = "MERIDIAN_REPAIR_AFTER", value_name = "SECONDS")]
@@ -50,7 +52,7 @@ pub(crate) struct StartArgs {
     dir: Option<PathBuf>,
     /// Its folder has just been restored from a backup, or from a snapshot of its disk. A file named
     /// `restored` in the folder says the same, once
-    #[arg(long, requires = "node")]
+    #[arg(long, requires = "node", conflicts_with = "attributes")]
     restored: bool,
     /// Keep this node's archives on the S3 server that the AWS_* variables describe
     #[arg(long, env = "MERIDIAN_ARCHIVE", value_name = "s3://BUCKET/PREFIX")]
@@ -60,7 +62,8 @@ pub(crate) struct StartArgs {
     #[arg(long, value_name = "HOST[:PORT]", value_parser = ListenAddresses::check)]
     listen: Option<String>,
     /// Where to listen for other nodes [default: the host of --listen, and the cluster file's port]
-    #[arg(long, value_name = "HOST[:PORT]", value_parser = ListenAddresses::check, requires = "node")]
+    #[arg(long, value_name = "HOST[:PORT]", value_parser = ListenAddresses::check)]
+    #[arg(requires = "node", conflicts_with = "attributes")]
     listen_peers: Option<String>,
     /// Listen beyond this machine with no TLS and no tokens: whoever can connect may do anything
     #[arg(long)]
@@ -70,10 +73,16 @@ pub(crate) struct StartArgs {
     stop_delay: Duration,
     /// For a parent process that must not leave this one behind
     #[cfg(feature = "lab")]
-    #[arg(long, hide = true, requires = "node")]
+    #[arg(long, hide = true, requires = "node", conflicts_with = "attributes")]
     until_stdin_closes: bool,
     #[command(flatten)]
     attributes: AttributeArgs,
+}
+
+impl StartArgs {
+    pub(crate) fn is_bare(&self) -> bool {
+        self.node.is_none()
+    }
 }
 
 pub(crate) fn run(context: &GlobalArgs, args: StartArgs) -> Result<Exit> {

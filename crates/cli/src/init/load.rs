@@ -14,6 +14,9 @@ const UNSTATED_ENTITIES: f64 = 1e6;
 const REGIONS: [&str; 3] = ["east", "central", "west"];
 
 #[derive(clap::Args)]
+// The parser leaves the group of a struct empty if that flattens another.
+#[group(conflicts_with = "found", args = ["attributes_per_s", "transactions_per_s", "gets_per_s"])]
+#[group(args = ["entities", "outage", "span", "replicas", "copies", "spread", "costs"])]
 #[command(next_help_heading = "The load, in all regions together")]
 pub(super) struct LoadArgs {
     #[cfg(feature = "lab")]

@@ -35,9 +35,10 @@ const TIMEOUT: Duration = Duration::from_secs(30);
 pub(crate) struct InitArgs {
     /// Bootstrap the Raft groups of a new cluster whose nodes have all been started
     #[arg(long, conflicts_with_all = ["regions", "attributes", "balancers"])]
+    #[arg(conflicts_with_all = ["cores", "disk_gb", "name_by_host"])]
     found: bool,
     /// Say how many machines of --cores and --disk-gb the load needs, and write nothing
-    #[arg(long, conflicts_with_all = ["regions", "found", "balancers"])]
+    #[arg(long, conflicts_with_all = ["regions", "found", "balancers", "attributes", "name_by_host"])]
     size: bool,
     /// Make no certificates: the cluster will speak plain HTTP, and take calls with no token
     #[arg(long, conflicts_with_all = ["size", "found", "balancers"])]

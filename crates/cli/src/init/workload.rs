@@ -9,6 +9,7 @@ use meridian_planner::ExpectedLoad;
 use super::load::read;
 
 #[derive(clap::Args)]
+#[group(conflicts_with = "found")]
 pub(super) struct WorkloadArgs {
     /// Plan for this workload file, and give the cluster its attributes. The figures below override it
     #[arg(long, value_name = "FILE")]

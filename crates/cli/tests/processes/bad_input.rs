@@ -176,3 +176,27 @@ async fn commands_say_what_is_wrong_with_their_arguments() {
     assert_eq!(demo.command("status")["healthy"], true);
     demo.is_unharmed().await;
 }
+
+#[test]
+fn an_option_that_would_be_ignored_is_refused() {
+    let root = tempfile::tempdir().unwrap();
+    // Each command would otherwise end with another error, such as that its folder is a file.
+    std::fs::write(root.path().join("file"), "").unwrap();
+    for (command, option) in [
+        ("start --dir file --indexed a", "--listen-peers 127.0.0.1:0"),
+        ("start --dir file --indexed a", "--join 127.0.0.1:0"),
+        ("start --dir file --indexed a", "--restored"),
+        ("start --dir file", "--secrets keys"),
+        ("demo --dir file", "--secrets keys"),
+        ("restore --from absent --dir file", "--cluster other.toml"),
+        ("init --found", "--replicas 1"),
+        ("init --found", "--cores 4"),
+        ("init --found", "--workload peak.toml"),
+        ("init --size", "--transactional holder"),
+        ("bench absent.toml --cluster absent --join 127.0.0.1:0", "--listen 127.0.0.1:0"),
+    ] {
+        let (code, printed) = run(root.path(), &format!("{command} {option}"));
+        let name = option.split(' ').next().unwrap();
+        assert!(code == 2 && printed.contains(name), "{command} {option}: {code}, {printed}");
+    }
+}
