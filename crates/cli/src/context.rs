@@ -7,6 +7,7 @@ use std::process::ExitCode;
 use anyhow::{Context as _, Result};
 use meridian_api::trust::Secrets;
 use meridian_model::{Cluster, Credentials, Token};
+use meridian_server::stdio;
 use serde_json::json;
 use tracing_subscriber::EnvFilter;
 
@@ -145,11 +146,13 @@ impl GlobalArgs {
         Exit::Usage
     }
 
-    /// Sends log lines to standard error. `RUST_LOG` overrides the filter.
+    /// Sends log lines to standard error. `RUST_LOG` overrides the filter. From now on, no output
+    /// waits for its reader.
     pub(crate) fn start_logging(&self) {
+        stdio::queue_writes(|result| _ = output::written(result));
         let filter = EnvFilter::try_from_default_env()
             .unwrap_or_else(|_| EnvFilter::new("warn,meridian=info"));
-        let logs = tracing_subscriber::fmt().with_env_filter(filter).with_writer(io::stderr);
+        let logs = tracing_subscriber::fmt().with_env_filter(filter).with_writer(stdio::stderr);
         // Reporting a failed write to stderr on stderr would panic.
         let logs = logs.log_internal_errors(false);
         if self.json {

@@ -119,7 +119,11 @@ enum CliCommand {
 fn main() -> ExitCode {
     heap::configure();
     let exit = match parse() {
-        Ok(cli) => run(cli),
+        Ok(cli) => {
+            let ran = std::panic::catch_unwind(|| run(cli));
+            meridian_server::stdio::flush();
+            ran.unwrap_or_else(|panic| std::panic::resume_unwind(panic))
+        }
         Err(usage) if usage.use_stderr() => usage.exit(),
         Err(help) => {
             let _ = output::written(help.print());

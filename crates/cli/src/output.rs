@@ -8,13 +8,14 @@ use std::io::{self, BufWriter, Write};
 use std::ops::ControlFlow;
 use std::sync::atomic::{AtomicBool, Ordering};
 
+use meridian_server::stdio;
 use serde::Serialize;
 
 static IS_LOST: AtomicBool = AtomicBool::new(false);
 
 /// Writes a line of a result. It breaks if there is no use in writing more.
 pub(crate) fn line(text: impl Display) -> ControlFlow<()> {
-    written(writeln!(io::stdout(), "{text}"))
+    written(stdio::stdout().write_all(format!("{text}\n").as_bytes()))
 }
 
 /// The same, for a result that may be large. No tree is built, and the line takes few writes.
@@ -26,7 +27,7 @@ pub(crate) fn json_line(json: &impl Serialize) -> ControlFlow<()> {
 
 /// Takes the result of a write to standard output.
 pub(crate) fn written(result: io::Result<()>) -> ControlFlow<()> {
-    let Err(error) = result.and_then(|()| io::stdout().flush()) else {
+    let Err(error) = result.and_then(|()| stdio::stdout().flush()) else {
         return ControlFlow::Continue(());
     };
     if error.kind() != io::ErrorKind::BrokenPipe && !IS_LOST.swap(true, Ordering::Relaxed) {
@@ -41,5 +42,5 @@ pub(crate) fn is_lost() -> bool {
 
 /// Writes a line to standard error. If that fails there is nowhere to say so.
 pub(crate) fn note(text: impl Display) {
-    let _ = writeln!(io::stderr(), "{text}");
+    let _ = stdio::stderr().write_all(format!("{text}\n").as_bytes());
 }

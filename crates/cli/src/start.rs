@@ -165,6 +165,7 @@ pub(crate) fn run(context: &GlobalArgs, args: StartArgs) -> Result<Exit> {
 /// It returns only if that fails.
 fn start_again(why: anyhow::Error) -> anyhow::Error {
     tracing::warn!("{why}, so it begins afresh from the cluster's");
+    meridian_server::stdio::flush();
     let (mut words, program) = (std::env::args_os(), std::env::current_exe());
     let name = words.next().unwrap_or_default();
     let error = program.map_or_else(|it| it, |it| Command::new(it).arg0(name).args(words).exec());

@@ -4,6 +4,7 @@ use std::any::Any;
 use std::cell::Cell;
 use std::fmt::Display;
 use std::panic::{self, AssertUnwindSafe};
+use std::sync::OnceLock;
 use std::thread::{self, JoinHandle};
 
 use meridian_model::UnknownVersion;
@@ -95,9 +96,17 @@ pub fn will_be_caught(payload: &dyn Any) -> bool {
     payload.is::<UnreadableRecord>() && IS_CATCHING.get()
 }
 
+static BEFORE_HALTING: OnceLock<fn()> = OnceLock::new();
+
+/// Has [`halt`] call `flush`, so that its reason reaches a log that another thread writes.
+pub fn before_halting(flush: fn()) {
+    BEFORE_HALTING.get_or_init(|| flush);
+}
+
 /// Stops the process at once. Peers see a crash, which they are built to survive.
 pub fn halt(why: impl Display) -> ! {
     tracing::error!("this node is stopping: {why}");
+    BEFORE_HALTING.get().inspect(|flush| flush());
     std::process::exit(1)
 }
 

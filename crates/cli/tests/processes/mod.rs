@@ -24,5 +24,6 @@ mod resharding;
 mod restoring;
 mod stalls;
 mod stopping;
+mod unread_output;
 mod verdicts;
 mod versions;

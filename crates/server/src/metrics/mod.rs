@@ -133,6 +133,12 @@ impl Metrics {
         let identity = [("node", status.name.as_str()), ("region", region), ("version", version)];
         let identity = Info::new(identity.map(|(label, text)| (label, text.to_owned())));
         ours.register("node", "Which node this is", identity);
+        let help = "Lines of the node's log that were dropped because standard error was not read";
+        ours.register(
+            "stderr_dropped_lines",
+            help,
+            ConstCounter::new(crate::stdio::dropped_log_lines()),
+        );
         self.traffic.register(ours);
         self.register_roles(ours, status, inboxes);
         if status.roles.iter().any(|role| matches!(role.peer, Peer::Gateway { .. })) {
