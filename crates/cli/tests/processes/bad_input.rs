@@ -11,11 +11,12 @@ use meridian_model::cluster::ClusterFile;
 use meridian_model::{Cluster, ClusterId, limits};
 use meridian_server::Hello;
 use rand::RngExt;
+use rustix::process::Signal;
 use serde_json::json;
 
 use super::harness::{
     DemoProcess, FREIGHT, HttpGateway, RunningCommand, TIMEOUT, contents, eventually, meridian,
-    run, swap,
+    paths_in, run, swap,
 };
 
 const SECOND: Duration = Duration::from_secs(1);
@@ -199,4 +200,23 @@ fn an_option_that_would_be_ignored_is_refused() {
         let name = option.split(' ').next().unwrap();
         assert!(code == 2 && printed.contains(name), "{command} {option}: {code}, {printed}");
     }
+}
+
+#[tokio::test]
+async fn a_node_leaves_alone_the_folders_that_another_program_has_put_among_its_own() {
+    let (root, start) = (tempfile::tempdir().unwrap(), "start --dir data --listen 127.0.0.1:0");
+    let (mut node, said) = RunningCommand::until_ready(root.path(), start);
+    HttpGateway::of(&said).ok("write", json!({"entity": "pallet/1", "set": {"kg": 7}})).await;
+    assert!(node.stop(Signal::TERM));
+    let folders = paths_in(&root.path().join("data")).into_iter().filter(|it| it.is_dir());
+    let strays = Vec::from_iter(folders.map(|folder| folder.join("@eaDir/index")));
+    assert!(strays.iter().any(|it| it.ends_with("tables/@eaDir/index")));
+    for stray in &strays {
+        std::fs::create_dir(stray.parent().unwrap()).unwrap();
+        std::fs::write(stray, "somebody else's").unwrap();
+    }
+
+    let (_node, said) = RunningCommand::until_ready(root.path(), start);
+    assert_eq!(HttpGateway::of(&said).get("pallet/1", "kg").await.0, 7);
+    assert!(strays.iter().all(|it| it.exists()));
 }

@@ -1,7 +1,7 @@
 //! The manifest: the one file that lists the SSTs of each sorted run, with the store's metadata.
 //!
 //! Replacing it by a rename is the engine's only atomic step. An SST that it does not list is an
-//! orphan from a crash, and is deleted at startup.
+//! orphan from a crash, and is deleted at startup. Whatever is not named as an SST is somebody else's.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::io::ErrorKind;
@@ -67,9 +67,11 @@ impl EngineManifest {
         let numbers = manifest.table_numbers();
         let highest = numbers.last().max(manifest.runs.keys().last());
         ssts.next_number.store(highest.map_or(0, |highest| highest + 1), SeqCst);
-        let listed: BTreeSet<_> = numbers.into_iter().map(|number| ssts.path(number)).collect();
-        for path in volume.list(&ssts.folder)?.iter().filter(|path| !listed.contains(*path)) {
-            volume.remove(path)?;
+        for path in volume.list(&ssts.folder)? {
+            let number = path.file_name().and_then(|name| name.to_str()?.parse().ok());
+            if number.is_some_and(|it| !numbers.contains(&it) && ssts.path(it) == path) {
+                volume.remove(&path)?;
+            }
         }
         Ok(manifest)
     }
