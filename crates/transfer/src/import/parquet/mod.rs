@@ -1,39 +1,39 @@
 //! Parquet files, read a page at a time.
 
+mod cells;
 mod range_index;
 mod raw;
 mod schema;
+#[cfg(test)]
+mod tests;
 mod values;
 
 use std::fs::File;
 use std::panic::{AssertUnwindSafe, catch_unwind};
 use std::path::Path;
-use std::sync::Arc;
 
 use anyhow::{Context, Result, anyhow, bail, ensure};
 use itertools::Itertools;
 use meridian_model::Value;
 use parquet::file::reader::{FileReader, SerializedFileReader};
-use parquet::record::Row as Record;
-use parquet::record::reader::TreeBuilder;
-use parquet::schema::types::{SchemaDescPtr, SchemaDescriptor, Type, TypePtr};
 
+use self::cells::{Cell, cells};
 use self::range_index::{RangeIndex, numbers_rows};
-use self::raw::PlainRowGroup;
+use self::raw::{PlainRowGroup, plain_schema};
 use self::schema::Column;
 use super::ImportOptions;
 use super::source::{ColumnUse, Row, RowResult, RowVisitor, Survey, in_column};
 use crate::attribute_map::{AttributeMap, KEY_COLUMN, as_exported, is_export, is_shown_as};
 use crate::checksum;
 
-/// The rows that are decoded at once. Each value in them may be a megabyte.
-const BATCH_ROWS: usize = 64;
-
 pub(super) struct ParquetFile {
     reader: SerializedFileReader<File>,
     attributes: AttributeMap,
     /// Those that are not ignored.
     columns: Vec<UsedColumn>,
+    /// For each column that is read: which of `columns` it belongs to, and which of its copies it is.
+    /// A column's copies come right after it.
+    parts: Vec<(usize, Option<usize>)>,
     index: Option<(RangeIndex, ColumnUse)>,
     /// The name of a column that is left out, since it only numbers the rows.
     row_numbers: Option<String>,
@@ -116,7 +116,11 @@ impl ParquetFile {
                 attributes.of(name)
             );
         }
-        Ok(Self { reader, attributes, columns, index: index.zip(usage), row_numbers })
+        let parts = columns.iter().enumerate().flat_map(|(nth, it)| {
+            std::iter::once(None).chain((0..it.copies.len()).map(Some)).map(move |copy| (nth, copy))
+        });
+        let parts = parts.collect();
+        Ok(Self { reader, attributes, columns, parts, index: index.zip(usage), row_numbers })
     }
 
     fn check(&self, survey: &mut Survey<'_>) -> Result<Surveyed> {
@@ -173,18 +177,31 @@ impl ParquetFile {
         })
     }
 
-    /// A record has a field for each used column, followed by one for each of its copies.
-    fn for_each_record(&self, mut visit: impl FnMut(u64, &Record) -> Result<()>) -> Result<()> {
+    fn column(&self, part: usize) -> &Column {
+        let (nth, copy) = self.parts[part];
+        copy.map_or(&self.columns[nth].own, |copy| &self.columns[nth].copies[copy])
+    }
+
+    /// A record has a cell for each of the `parts` that is not null.
+    fn for_each_record(&self, mut visit: impl FnMut(u64, &[Cell]) -> Result<()>) -> Result<()> {
         let metadata = self.reader.metadata().file_metadata();
-        let used = self.columns.iter().flat_map(|it| std::iter::once(&it.own).chain(&it.copies));
-        let used = plain_schema(used.map(|it| &it.parquet))?;
+        let used = (0..self.parts.len()).map(|part| &self.column(part).parquet).collect_vec();
         let all = plain_schema(metadata.schema().get_fields().iter())?;
-        let (builder, mut rows) = (TreeBuilder::new().with_batch_size(BATCH_ROWS), 0);
+        let (mut record, mut rows) = (Vec::new(), 0);
         let damaged = |rows: u64| format!("it is damaged, in or after row {}", rows + 1);
         for nth in 0..self.reader.num_row_groups() {
-            let group = PlainRowGroup::new(self.reader.get_row_group(nth)?, &all)?;
-            for record in builder.as_iter(used.clone(), &group).with_context(|| damaged(rows))? {
-                visit(rows + 1, &record.with_context(|| damaged(rows))?)?;
+            let pages = self.reader.get_row_group(nth)?;
+            let count =
+                usize::try_from(pages.metadata().num_rows()).with_context(|| damaged(rows))?;
+            let group = PlainRowGroup::new(pages, &all)?;
+            let mut cells = cells(&group, &used).with_context(|| damaged(rows))?.peekable();
+            for row in 0..count {
+                record.clear();
+                while let Some(cell) = cells.next_if(|it| !it.as_ref().is_ok_and(|it| it.row > row))
+                {
+                    record.push(cell.with_context(|| damaged(rows))?);
+                }
+                visit(rows + 1, &record)?;
                 rows += 1;
             }
         }
@@ -197,22 +214,26 @@ impl ParquetFile {
     fn row(
         &self,
         number: u64,
-        record: &Record,
+        record: &[Cell],
         options: &ImportOptions,
         on_edit: &mut dyn FnMut(&str, &str),
     ) -> RowResult {
-        let mut fields = record.get_column_iter();
-        let mut next = |column: &Column| {
-            let (_, field) = fields.next().expect("each column has a field");
-            values::value(field, column).map_err(|why| in_column(column.name(), why))
-        };
-        let (mut key, mut values) = (None, Vec::with_capacity(self.columns.len()));
-        for UsedColumn { own, usage, copies } in &self.columns {
-            let (shown, mut exact) = (next(own)?, None);
-            for copy in copies {
-                match (next(copy)?.map(|it| as_exported(copy.name(), it)), &shown) {
+        let (mut key, mut values) = (None, Vec::with_capacity(record.len()));
+        let owner = |cell: &Cell| self.parts[cell.column].0;
+        for cells in record.chunk_by(|one, next| owner(one) == owner(next)) {
+            let UsedColumn { own, usage, .. } = &self.columns[owner(&cells[0])];
+            let (mut shown, mut exact) = (None, None);
+            for Cell { column: part, field, .. } in cells {
+                let column = self.column(*part);
+                let value =
+                    values::value(field, column).map_err(|why| in_column(column.name(), why))?;
+                if self.parts[*part].1.is_none() {
+                    shown = value;
+                    continue;
+                }
+                match (value.map(|it| as_exported(column.name(), it)), &shown) {
                     (Some(value), Some(shown)) if is_shown_as(&value, shown) => exact = Some(value),
-                    (Some(_), _) => on_edit(own.name(), copy.name()),
+                    (Some(_), _) => on_edit(own.name(), column.name()),
                     (None, _) => {}
                 }
             }
@@ -232,9 +253,4 @@ impl ParquetFile {
         let changes = values.iter().map(|(name, value)| (name, Some(value.as_ref()))).collect();
         Ok(Row { entity: options.entity(key.as_ref().map(Value::as_ref))?, changes })
     }
-}
-
-fn plain_schema<'a>(fields: impl Iterator<Item = &'a TypePtr>) -> Result<SchemaDescPtr> {
-    let root = Type::group_type_builder("rows").with_fields(fields.map(raw::plain).try_collect()?);
-    Ok(Arc::new(SchemaDescriptor::new(Arc::new(root.build()?))))
 }

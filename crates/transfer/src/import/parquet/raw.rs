@@ -12,7 +12,7 @@ use parquet::errors::Result;
 use parquet::file::metadata::{ColumnChunkMetaData, RowGroupMetaData};
 use parquet::file::reader::RowGroupReader;
 use parquet::record::reader::RowIter;
-use parquet::schema::types::{SchemaDescPtr, Type, TypePtr};
+use parquet::schema::types::{SchemaDescPtr, SchemaDescriptor, Type, TypePtr};
 
 const INT96_BYTES: i32 = 12;
 
@@ -21,8 +21,17 @@ pub(super) fn is_string(column: &Type) -> bool {
     matches!(converted, ConvertedType::UTF8 | ConvertedType::ENUM | ConvertedType::JSON)
 }
 
+/// A schema of the [`plain`] type of each column.
+pub(super) fn plain_schema<'a>(
+    columns: impl Iterator<Item = &'a TypePtr>,
+) -> Result<SchemaDescPtr> {
+    let root =
+        Type::group_type_builder("rows").with_fields(columns.map(plain).collect::<Result<_>>()?);
+    Ok(Arc::new(SchemaDescriptor::new(Arc::new(root.build()?))))
+}
+
 /// A type with the same leaves and levels, in which strings and `INT96` are bytes.
-pub(super) fn plain(column: &TypePtr) -> Result<TypePtr> {
+fn plain(column: &TypePtr) -> Result<TypePtr> {
     plain_with(column, column.get_basic_info().repetition())
 }
 

@@ -41,7 +41,7 @@ pub(super) fn remark(column: &Column) -> Option<&'static str> {
     }
 }
 
-/// `field` was read with the column's [plain](raw::plain) type.
+/// `field` was read with the column's [plain](raw::plain_schema) type.
 pub(super) fn value(field: &Field, column: &Column) -> RowResult<Option<Value>> {
     let logical = column.parquet.get_basic_info().logical_type_ref();
     let float = |number: f64| match number.is_finite() {
