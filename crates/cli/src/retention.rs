@@ -57,7 +57,7 @@ pub(crate) async fn run(context: &GlobalArgs, command: RetentionCommand) -> Resu
     let known = context.load_cluster()?;
     name_obstacles(&known);
     let retention = meridian_admin::amend(&known, draft).await?.retention();
-    let text = match retention.map(humantime::format_duration) {
+    let text = match retention.map(in_words) {
         Some(age) => format!("History is kept for {age}, and then deleted."),
         None => "History is kept for ever.".to_owned(),
     };
@@ -65,9 +65,38 @@ pub(crate) async fn run(context: &GlobalArgs, command: RetentionCommand) -> Resu
     Ok(Exit::Success)
 }
 
+/// Gives an age in the largest unit that divides it, so it reads as it was typed, and can be typed again.
+fn in_words(age: Duration) -> String {
+    let units = ["year", "month", "day", "hour", "minute", "second"];
+    let whole = units.into_iter().find_map(|unit| {
+        let one = humantime::parse_duration(&format!("1{unit}")).expect("it is a unit").as_nanos();
+        age.as_nanos().is_multiple_of(one).then(|| (age.as_nanos() / one, unit))
+    });
+    match whole {
+        Some((1, unit)) => format!("1 {unit}"),
+        Some((count, unit)) => format!("{count} {unit}s"),
+        None => format!("{} seconds", age.as_secs_f64()),
+    }
+}
+
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn an_age_is_shown_in_the_unit_that_was_typed() {
+        for (typed, shown) in [
+            ("90d", "90 days"),
+            ("18months", "18 months"),
+            ("1y", "1 year"),
+            ("1d 12h", "36 hours"),
+            ("6min", "6 minutes"),
+            ("1500ms", "1.5 seconds"),
+        ] {
+            let [age, again] = [typed, shown].map(|text| text.parse::<Age>().unwrap().0.unwrap());
+            assert_eq!((&*in_words(age), again), (shown, age));
+        }
+    }
 
     #[test]
     fn an_age_that_could_be_misread_is_refused() {
