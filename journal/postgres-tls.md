@@ -25,6 +25,8 @@ The address that is dialled decides, and not the host's name.
 `require` used to check as much as `verify-full`, and now means what it does in libpq. That weakens an existing URL, so the changelog has the step.
 `verify-ca` with the system's authorities still checks the name, because anybody can get a certificate from one of them.
 
+The first upgrade step said to edit the URL. But the log holds it, and it cannot be changed without a new copy. So `PGSSLMODE` and `PGSSLROOTCERT` fill in what it leaves out.
+
 ## Addresses and time limits
 The library tries a name's addresses in turn, but only times their TCP connects. Our one timeout around it ran out on the first silent address, at every attempt.
 The node now looks the name up itself, and times each address's whole handshake. Readers and the watchdog then use the writer's address, where they used to look the name up again.

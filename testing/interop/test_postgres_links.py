@@ -15,6 +15,7 @@ from servers import Postgres, Tables
 from test_postgres import Small
 from test_postgres_upkeep import SESSIONS, follows, write
 
+USES_TLS = f"SELECT array_agg(DISTINCT ssl) FROM pg_stat_ssl WHERE pid IN (SELECT pid {SESSIONS})"
 NEW_KEY = "-newkey rsa:2048 -nodes"
 SELF_SIGNED = f"req -x509 {NEW_KEY} -keyout server.key -out server.crt"
 
@@ -99,8 +100,17 @@ def test_a_node_takes_the_tls_that_a_local_server_offers(
 ) -> None:
     cluster = Small(tmp_path, stack, tables.url + query).found().grow()
     assert follows(tables, write(cluster), lambda: cluster.sql[0].logged("TLS handshake"))
-    uses = f"SELECT array_agg(DISTINCT ssl) FROM pg_stat_ssl WHERE pid IN (SELECT pid {SESSIONS})"
-    assert tables.query(uses) == ([is_encrypted],)
+    assert tables.query(USES_TLS) == ([is_encrypted],)
+
+
+@pytest.mark.parametrize(("query", "is_encrypted"), [("", False), ("?sslmode=verify-full", True)])
+def test_libpqs_variables_give_what_the_url_leaves_out(
+    tables: Tables, stack: ExitStack, tmp_path: Path, query: str, is_encrypted: bool
+) -> None:
+    env = {"PGSSLMODE": "disable", "PGSSLROOTCERT": str(tables.postgres.authority)}
+    cluster = Small(tmp_path, stack, tables.url + query, env).found().grow()
+    assert follows(tables, write(cluster), lambda: cluster.sql[0].logged("TLS handshake"))
+    assert tables.query(USES_TLS) == ([is_encrypted],)
 
 
 def test_a_local_server_may_admit_the_node_only_without_tls(

@@ -19,7 +19,8 @@ use super::tls::{TlsMode, TlsSettings};
 const TIMEOUT: Duration = Duration::from_secs(20);
 
 const TLS_ADVICE: &str = "this link needs TLS and a certificate that the node trusts; name its \
-    authority in the URL's sslrootcert, or add sslmode=disable to send everything in clear";
+    authority in sslrootcert or PGSSLROOTCERT, or set sslmode or PGSSLMODE to disable to send \
+    everything in clear";
 
 /// One of a URL's hosts.
 pub(super) struct PgHost {
@@ -48,19 +49,17 @@ pub(super) struct PgUrl {
 }
 
 impl PgUrl {
-    pub(super) fn parse(url: &str) -> Result<Self> {
+    /// `defaults` are parameters that the URL's own override.
+    pub(super) fn parse(url: &str, defaults: &[(&str, String)]) -> Result<Self> {
         let (base, query) = url.split_once('?').unwrap_or((url, ""));
         let (mut tls, mut kept) = (TlsSettings::default(), Vec::new());
-        let mut trusts_system = false;
+        for (name, value) in defaults {
+            tls.set(name, value)?;
+        }
         for parameter in query.split_terminator('&') {
             let (name, value) = parameter.split_once('=').unwrap_or_default();
-            match (name, &*percent_decode_str(value).decode_utf8()?) {
-                ("sslmode", mode) => tls.mode = Some(TlsMode::parse(mode)?),
-                ("sslrootcert", "system") => trusts_system = true,
-                ("sslrootcert", path) => tls.roots = Some(path.into()),
-                ("sslcert", path) => tls.certificate = Some(path.into()),
-                ("sslkey", path) => tls.key = Some(path.into()),
-                _ => kept.push(parameter),
+            if !tls.set(name, &percent_decode_str(value).decode_utf8()?)? {
+                kept.push(parameter);
             }
         }
         let config: Config = format!("{base}?{}", kept.join("&")).trim_end_matches('?').parse()?;
@@ -70,9 +69,6 @@ impl PgUrl {
             SslMode::Disable => tls.mode = Some(TlsMode::Disable),
             SslMode::Require => tls.mode = Some(TlsMode::Require),
             _ => {}
-        }
-        if trusts_system && tls.mode != Some(TlsMode::Disable) {
-            tls.mode = Some(TlsMode::VerifyFull);
         }
         Ok(Self { config, tls })
     }
@@ -222,7 +218,8 @@ mod tests {
             ("postgres://[::1]/db", Prefer),
             ("postgres://%2Frun%2Fpostgresql/db?sslmode=require", Disable),
         ] {
-            let endpoints = PgUrl::parse(url).unwrap().hosts().unwrap()[0].endpoints().unwrap();
+            let endpoints =
+                PgUrl::parse(url, &[]).unwrap().hosts().unwrap()[0].endpoints().unwrap();
             assert_eq!(endpoints[0].tls_mode(), expected, "{url}");
         }
     }

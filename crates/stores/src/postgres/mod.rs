@@ -84,7 +84,13 @@ impl PgShard {
     fn at(cluster: &Cluster, host: usize, url: &str, shard: Shard) -> Result<Self> {
         let node = cluster.nodes()[host].name.clone();
         let malformed = || format!("{node}'s `postgres` is malformed");
-        let mut url = PgUrl::parse(url).with_context(malformed)?;
+        // A URL cannot change once the log has it, so libpq's variables give what it leaves out.
+        let defaults =
+            [("sslmode", "PGSSLMODE"), ("sslrootcert", "PGSSLROOTCERT")].map(|(name, variable)| {
+                Some((name, std::env::var(variable).ok().filter(|it| !it.is_empty())?))
+            });
+        let defaults = Vec::from_iter(defaults.into_iter().flatten());
+        let mut url = PgUrl::parse(url, &defaults).with_context(malformed)?;
         ensure!(
             url.config.get_password().is_none(),
             "the cluster file is no secret: give {node} its database's password in PGPASSWORD"

@@ -44,13 +44,15 @@ pub(super) enum TlsMode {
 pub(super) struct TlsSettings {
     pub mode: Option<TlsMode>,
     /// `None` stands for the system's authorities.
-    pub roots: Option<PathBuf>,
+    roots: Option<PathBuf>,
+    /// Whether `sslrootcert` is `system`.
+    names_system_roots: bool,
     pub certificate: Option<PathBuf>,
     pub key: Option<PathBuf>,
 }
 
 impl TlsMode {
-    pub(super) fn parse(name: &str) -> Result<Self> {
+    fn parse(name: &str) -> Result<Self> {
         Ok(match name {
             "disable" => Self::Disable,
             "allow" | "prefer" => Self::Prefer,
@@ -71,10 +73,27 @@ impl TlsMode {
 }
 
 impl TlsSettings {
+    /// Returns false if the parameter is not about TLS.
+    pub(super) fn set(&mut self, name: &str, value: &str) -> Result<bool> {
+        match name {
+            "sslmode" => self.mode = Some(TlsMode::parse(value)?),
+            "sslrootcert" => {
+                self.names_system_roots = value == "system";
+                self.roots = (!self.names_system_roots).then(|| value.into());
+            }
+            "sslcert" => self.certificate = Some(value.into()),
+            "sslkey" => self.key = Some(value.into()),
+            _ => return Ok(false),
+        }
+        Ok(true)
+    }
+
     /// The mode of a link to this address, where `None` is a Unix socket.
     pub(super) fn mode_for(&self, address: Option<IpAddr>) -> TlsMode {
         let Some(address) = address else { return TlsMode::Disable };
         match (self.mode, address.to_canonical().is_loopback()) {
+            (Some(TlsMode::Disable), _) => TlsMode::Disable,
+            _ if self.names_system_roots => TlsMode::VerifyFull,
             (None, true) => TlsMode::Prefer,
             (None, false) => TlsMode::VerifyFull,
             (Some(TlsMode::Prefer), false) => TlsMode::Require,
