@@ -13,7 +13,7 @@ use bytes::Bytes;
 use meridian_storage::volume::{FileSystem, ThrottledWriter, Volume, WritePriority};
 
 use super::blob_store::{BlobStore, Upload, damaged};
-use super::{FOLDERS, object};
+use super::{FOLDERS, MANIFEST, object};
 use crate::{Result, StoreError, lock};
 
 /// The suffix of a temporary file, so that no outside reader takes one for an object.
@@ -163,6 +163,8 @@ impl BlobStore for LocalBlobStore {
         let files = self.names(folder)?.into_iter().filter(|name| !name.ends_with(TEMPORARY));
         let sized = files.filter_map(|name| match size(&name) {
             Err(error) if error.kind() == io::ErrorKind::NotFound => None,
+            // Another program's file may be closed to this user.
+            Err(error) if error.kind() == io::ErrorKind::PermissionDenied && name != MANIFEST => None,
             size => Some(size.map(|size| (name, size))),
         });
         Ok(sized.collect::<io::Result<_>>()?)

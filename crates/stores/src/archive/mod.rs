@@ -83,9 +83,13 @@ use crate::{
 const FORMAT: Format = Format::Store(StoreKind::Archive);
 const FOLDERS: [&str; 4] =
     [object::FOLDER, postings::FOLDER, catalog::PAGE_FOLDER, trim::BASE_FOLDER];
+const EXTENSIONS: [&str; 5] = ["parquet", "postings", "dates", "json", "base"];
 
 /// The size of an import's objects. Small ones are as quick to search, and quicker to write.
 const IMPORT_BYTES: usize = 32 << 20;
+
+/// About an hour's saves.
+const MOST_SKIPPED_SWEEPS: u32 = 180;
 
 /// Locks are taken in the order of the fields.
 pub(crate) struct Archive {
@@ -112,6 +116,10 @@ struct ArchiveWriter {
     has_orphans: bool,
     /// Where the search for late arrivals goes on from.
     swept_through: String,
+    /// How many sweeps for orphans are still to be skipped, since the server refused a deletion; and how
+    /// many were then to be. That doubles with each refusal, since the listings only grow meanwhile.
+    sweeps_to_skip: u32,
+    sweep_backoff: u32,
     incoming: Option<ArchiveRestore>,
     /// The part of a backup that has arrived so far.
     staging: Option<(RestoredHistory, ArchiveRestore)>,
@@ -162,16 +170,22 @@ impl ArchiveWriter {
     }
 
     /// Deletes the files in `folders` that no live catalog lists.
-    fn remove_orphans(&self, blobs: &dyn BlobStore, folders: &[&str]) -> Result<()> {
-        folders.iter().try_for_each(|it| self.remove_unlisted(blobs, blobs.list(it)?.into_keys()))
+    fn remove_orphans(&mut self, blobs: &dyn BlobStore, folders: &[&str]) -> Result<()> {
+        if self.sweeps_to_skip > 0 {
+            (self.sweeps_to_skip, self.has_orphans) = (self.sweeps_to_skip - 1, true);
+            return Ok(());
+        }
+        let listings = folders.iter().map(|it| blobs.list(it)).collect::<Result<Vec<_>>>()?;
+        self.remove_unlisted(blobs, listings.into_iter().flat_map(|it| it.into_keys()))
     }
 
+    /// A file that the server will not delete is left for a later sweep.
     fn remove_unlisted(
-        &self,
+        &mut self,
         blobs: &dyn BlobStore,
         paths: impl Iterator<Item = String>,
     ) -> Result<()> {
-        let mut orphans = BTreeSet::from_iter(paths.filter(|path| is_in_a_folder(path)));
+        let mut orphans = BTreeSet::from_iter(paths.filter(|path| is_archive_file(path)));
         let in_use: Vec<_> = self.published.iter().filter_map(Weak::upgrade).collect();
         // A page that has not been read may list any object.
         if !in_use.iter().all(|catalog| catalog.is_whole()) {
@@ -182,7 +196,17 @@ impl ArchiveWriter {
         for file in in_use.iter().map(Arc::as_ref).chain(incoming).flat_map(Catalog::files) {
             orphans.remove(&file.path);
         }
-        orphans.iter().try_for_each(|path| blobs.delete(path))
+        if orphans.is_empty() {
+            return Ok(());
+        }
+        match blobs.delete_many(&Vec::from_iter(orphans)) {
+            Err(StoreError::Unreachable(_)) => {
+                self.sweep_backoff = (2 * self.sweep_backoff).clamp(1, MOST_SKIPPED_SWEEPS);
+                (self.sweeps_to_skip, self.has_orphans) = (self.sweep_backoff, true);
+                Ok(())
+            }
+            deleted => deleted.map(|()| self.sweep_backoff = 0),
+        }
     }
 
     /// Deletes files whose put took effect after it had failed, or after its process had died. It
@@ -194,6 +218,9 @@ impl ArchiveWriter {
         saved: &Catalog,
         limit: usize,
     ) -> Result<()> {
+        if self.sweeps_to_skip > 0 {
+            return Ok(());
+        }
         let lap = blobs.late_arrivals(&self.swept_through, limit)?;
         self.swept_through = lap.get(limit - 1).cloned().unwrap_or_default();
         let recent = saved.objects.iter().nth_back(limit / 2);
@@ -221,12 +248,19 @@ fn writes_of<'a>(batch: &'a FeedBatch, regions: &'a [Name]) -> impl Iterator<Ite
 #[cfg(feature = "s3")]
 pub(crate) fn erase(blobs: &dyn BlobStore) -> Result<()> {
     Catalog::default().commit(blobs, ArchiveSizes::new(&crate::Tuning::default()))?;
-    blobs.delete_many(&Vec::from_iter(blobs.list("")?.into_keys().filter(|it| is_in_a_folder(it))))
+    blobs.delete_many(&Vec::from_iter(blobs.list("")?.into_keys().filter(|it| is_archive_file(it))))
 }
 
-pub(crate) fn is_in_a_folder(path: &str) -> bool {
-    path.split_once('/').is_some_and(|(folder, _)| FOLDERS.contains(&folder))
-        && path != object::NOTICE
+/// Whether the archive gives its files such names. Any other file is somebody else's, and is left alone.
+pub(crate) fn is_archive_file(path: &str) -> bool {
+    let mut parts = path.split('/');
+    let (folder, name) = (parts.next().unwrap_or_default(), parts.next_back().unwrap_or_default());
+    let (stem, extension) = name.split_once('.').unwrap_or_default();
+    FOLDERS.contains(&folder)
+        && parts.all(|it| it.starts_with(object::SUBFOLDER))
+        && stem.starts_with(|it: char| it.is_ascii_digit())
+        && stem.chars().all(|it| it.is_ascii_hexdigit() || it == '-')
+        && EXTENSIONS.contains(&extension)
 }
 
 pub(crate) fn describe_format(formats: &mut impl FormatRegistry) {
@@ -256,7 +290,7 @@ impl Archive {
         let (sizes, mut writer) = (ArchiveSizes::new(&spec.tuning), ArchiveWriter::default());
         let mut files = blobs.list("")?;
         // A manifest always precedes other files, so a lost one cannot make them look like orphans.
-        if !files.keys().any(|path| is_in_a_folder(path)) && !files.contains_key(catalog::MANIFEST)
+        if !files.keys().any(|path| is_archive_file(path)) && !files.contains_key(catalog::MANIFEST)
         {
             Catalog::default().commit(&*blobs, sizes)?;
             files = blobs.list("")?;

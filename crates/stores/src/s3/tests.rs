@@ -23,6 +23,8 @@ struct FaultyServer {
     deleted: Arc<Mutex<Vec<Path>>>,
     /// It refuses to give the files whose paths contain this.
     refused: Mutex<Option<&'static str>>,
+    /// While it refuses to delete, how often it has been asked to.
+    refused_deletes: Mutex<Option<usize>>,
     /// The reads in flight, and how often one has begun with no other in flight.
     reads: Mutex<(usize, usize)>,
 }
@@ -66,6 +68,14 @@ impl ObjectStore for FaultyServer {
         &self,
         paths: BoxStream<'static, Result<Path>>,
     ) -> BoxStream<'static, Result<Path>> {
+        if let Some(count) = &mut *lock(&self.refused_deletes) {
+            *count += 1;
+            let refuse = |path: Result<Path>| {
+                let (path, source) = (path?.to_string(), "access is denied".into());
+                Err(object_store::Error::PermissionDenied { path, source })
+            };
+            return paths.map(refuse).boxed();
+        }
         let deleted = Arc::clone(&self.deleted);
         let noted = paths.inspect(move |path| lock(&deleted).extend(path.iter().cloned()));
         self.files.delete_stream(noted.boxed())
@@ -377,4 +387,37 @@ fn an_unused_copy_is_deleted_unless_it_has_been_opened_since_it_was_examined() {
     save(&*open(&folder), 2).unwrap();
     server.repeat_deletes();
     assert_intact(&folder, 2);
+}
+
+fn paths_in(server: &FaultyServer) -> Vec<Path> {
+    let files = futures_executor::block_on_stream(server.files.list(None));
+    files.map(|file| file.unwrap().location).collect()
+}
+
+#[test]
+fn an_archive_goes_on_while_deletes_are_refused_and_deletes_the_files_later() {
+    let [server, control] = [(); 2].map(|()| Arc::<FaultyServer>::default());
+    *lock(&server.refused_deletes) = Some(0);
+    for server in [&server, &control] {
+        save(&*open(&server.folder()), 10).unwrap();
+        let archive = open(&server.folder());
+        save(&*archive, 40).unwrap();
+        assert_eq!(history_length(&*archive, "shipment/1"), Ok(50));
+        let refusals = lock(&server.refused_deletes).take();
+        assert!(refusals < Some(12), "it was refused {refusals:?} times");
+        save(&*archive, 40).unwrap();
+    }
+    assert_eq!(paths_in(&server).len(), paths_in(&control).len());
+    assert_intact(&server.folder(), 90);
+}
+
+#[test]
+fn files_that_other_programs_have_put_in_an_archive_are_left_alone() {
+    let server = Arc::<FaultyServer>::default();
+    let strays = ["objects/@eaDir/01.parquet", "index/.DS_Store", "pages/1.json.bak", "base/a.base"];
+    let strays = strays.map(|name| Path::from(format!("copy/1/{name}")));
+    strays.iter().for_each(|path| drop(wait(server.files.put(path, "theirs".into()))));
+    save(&*open(&server.folder()), 9).unwrap();
+    assert_intact(&server.folder(), 9);
+    assert!(strays.iter().all(|path| paths_in(&server).contains(path)));
 }

@@ -37,7 +37,7 @@ impl S3Folder {
             let path = file.map_err(unreachable)?.location;
             let inside = &path.as_ref()[self.path.as_ref().len()..];
             let mut endings = inside.match_indices('/').map(|(at, _)| &inside[at + 1..]);
-            if endings.any(archive::is_in_a_folder) {
+            if endings.any(archive::is_archive_file) {
                 return Ok(true);
             }
         }
