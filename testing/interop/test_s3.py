@@ -389,3 +389,4 @@ def test_nothing_is_sent_over_plain_http_by_default(s3, url, tmp_path):
             command = [BINARY, "backup", "--check", url]
             done = subprocess.run(command, capture_output=True, timeout=PATIENCE, env=env)
             assert (done.returncode, seen) == (1, [])
+            assert b"AWS_ALLOW_HTTP" in done.stderr

@@ -164,7 +164,9 @@ impl BlobStore for LocalBlobStore {
         let sized = files.filter_map(|name| match size(&name) {
             Err(error) if error.kind() == io::ErrorKind::NotFound => None,
             // Another program's file may be closed to this user.
-            Err(error) if error.kind() == io::ErrorKind::PermissionDenied && name != MANIFEST => None,
+            Err(error) if error.kind() == io::ErrorKind::PermissionDenied && name != MANIFEST => {
+                None
+            }
             size => Some(size.map(|size| (name, size))),
         });
         Ok(sized.collect::<io::Result<_>>()?)

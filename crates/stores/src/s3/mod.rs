@@ -16,6 +16,7 @@
 mod blob_store;
 #[cfg(test)]
 mod tests;
+mod transport;
 mod unused;
 
 use std::fmt;
@@ -24,19 +25,24 @@ use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
 use bytes::Bytes;
-use object_store::aws::AmazonS3Builder;
+use object_store::aws::{AmazonS3, AmazonS3Builder};
 use object_store::path::Path;
-use object_store::{ObjectStore, ObjectStoreExt, PutMode, PutPayload, RetryConfig, UpdateVersion};
+use object_store::{
+    BackoffConfig, ObjectStore, ObjectStoreExt, PutMode, PutPayload, RetryConfig, UpdateVersion,
+};
 use tokio::runtime::{Builder, Runtime};
 
 use self::blob_store::S3BlobStore;
 pub use self::unused::UnusedCopy;
 use crate::{BlobStore, StoreError, lock};
 
-/// A request that fails is retried this often, and for this long, before the copy starts again
-/// from its last save. The library gives one request 30 s, so one that times out is retried once.
-const RETRIES: usize = 5;
+/// A request that fails is retried for this long, before a command fails, or a copy starts again from
+/// its last save. So one that stalls is retried once.
 const RETRY_FOR: Duration = Duration::from_secs(40);
+const LONGEST_BACKOFF: Duration = Duration::from_secs(4);
+const STALL: Duration = Duration::from_secs(30);
+/// How often a compare-and-swap is made again, when another writer has come first.
+const CONFLICT_RETRIES: usize = 5;
 
 /// Started by the first archive to open, so its thread inherits an archive's low priority.
 static RUNTIME: LazyLock<Runtime> = LazyLock::new(|| {
@@ -61,12 +67,7 @@ impl S3Folder {
         let place = url.strip_prefix("s3://").unwrap_or_default();
         let (bucket, prefix) = place.split_once('/').unwrap_or((place, ""));
         ensure!(!bucket.is_empty(), "{url:?} is not s3://BUCKET/PREFIX");
-        // This fails only if a provider is already installed.
-        #[expect(deprecated, reason = "its successor is a much larger build")]
-        let _ = rustls::crypto::ring::default_provider().install_default();
-        let retry =
-            RetryConfig { max_retries: RETRIES, retry_timeout: RETRY_FOR, ..Default::default() };
-        let server = AmazonS3Builder::from_env().with_bucket_name(bucket).with_retry(retry).build();
+        let server = connect(AmazonS3Builder::from_env().with_bucket_name(bucket));
         let server = server.context("the AWS_* variables do not describe an S3 server")?;
         Ok(Self::on(Arc::new(server), bucket, Path::parse(prefix)?))
     }
@@ -133,7 +134,7 @@ impl S3Folder {
         name: &str,
         change: impl Fn(Option<Bytes>) -> Result<Bytes>,
     ) -> Result<Bytes> {
-        let (path, mut retries) = (self.path.clone().join(name), 0..RETRIES);
+        let (path, mut retries) = (self.path.clone().join(name), 0..CONFLICT_RETRIES);
         loop {
             let (version, old) = self.read_with_version(name)?.unzip();
             let new = change(old.clone())?;
@@ -141,9 +142,8 @@ impl S3Folder {
                 return Ok(new);
             }
             let mode = version.map_or(PutMode::Create, PutMode::Update);
-            // The library does not repeat a conditional put that has timed out.
             match wait(self.server.put_opts(&path, new.clone().into(), mode.into())) {
-                Err(_) if retries.next().is_some() => {}
+                Err(error) if is_conflict(&error) && retries.next().is_some() => {}
                 put => return Ok(put.map(|_| new).map_err(unreachable)?),
             }
         }
@@ -179,6 +179,18 @@ impl fmt::Display for S3Folder {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         write!(f, "s3://{}/{}", self.bucket, self.path)
     }
+}
+
+fn connect(server: AmazonS3Builder) -> object_store::Result<AmazonS3> {
+    let backoff = BackoffConfig { max_backoff: LONGEST_BACKOFF, ..BackoffConfig::default() };
+    let retry = RetryConfig { backoff, max_retries: 1_000, retry_timeout: RETRY_FOR };
+    server.with_retry(retry).with_http_connector(transport::Connector { stall: STALL }).build()
+}
+
+/// Whether a conditional put has found another version. That may be its own, if it was repeated.
+fn is_conflict(error: &object_store::Error) -> bool {
+    use object_store::Error::{AlreadyExists, Precondition};
+    matches!(error, AlreadyExists { .. } | Precondition { .. })
 }
 
 /// Blocks any thread, whether or not it belongs to a runtime.

@@ -414,7 +414,8 @@ fn an_archive_goes_on_while_deletes_are_refused_and_deletes_the_files_later() {
 #[test]
 fn files_that_other_programs_have_put_in_an_archive_are_left_alone() {
     let server = Arc::<FaultyServer>::default();
-    let strays = ["objects/@eaDir/01.parquet", "index/.DS_Store", "pages/1.json.bak", "base/a.base"];
+    let strays =
+        ["objects/@eaDir/01.parquet", "index/.DS_Store", "pages/1.json.bak", "base/a.base"];
     let strays = strays.map(|name| Path::from(format!("copy/1/{name}")));
     strays.iter().for_each(|path| drop(wait(server.files.put(path, "theirs".into()))));
     save(&*open(&server.folder()), 9).unwrap();
