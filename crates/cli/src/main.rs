@@ -25,6 +25,7 @@ mod status;
 mod transfer;
 mod upgrade;
 mod vouch;
+mod warnings;
 
 use std::process::ExitCode;
 use std::sync::LazyLock;
@@ -166,6 +167,9 @@ fn parse() -> Result<Cli, clap::Error> {
 fn run(Cli { context, command }: Cli) -> Exit {
     // Polling the status opens a connection to every node at once.
     meridian_server::raise_open_file_limit();
+    if matches!(command, CliCommand::Import(_) | CliCommand::Export(_) | CliCommand::Backup(_)) {
+        warnings::show();
+    }
     let result = match command {
         #[cfg(feature = "lab")]
         CliCommand::Demo(args) => context::block_on(demo::run(&context, args)),

@@ -4,6 +4,7 @@
 #![allow(clippy::disallowed_types, clippy::disallowed_methods, reason = "a store meets the disk")]
 
 mod delete_scheduler;
+mod output;
 #[cfg(any(test, feature = "sim-volume"))]
 pub mod sim_volume;
 pub mod slow;
@@ -17,6 +18,7 @@ use std::os::unix::fs::OpenOptionsExt;
 use std::path::{Path, PathBuf};
 
 pub use delete_scheduler::DeleteScheduler;
+pub use output::OutputVolume;
 use rustix::io::Errno;
 use rustix::process::{Resource, getrlimit};
 pub use throttled::{ThrottledWriter, WritePriority};
@@ -30,6 +32,7 @@ pub trait Volume: Send + Sync {
     /// The folder may exist already.
     fn create_folder(&self, folder: &Path) -> Result<()>;
     fn list(&self, folder: &Path) -> Result<Vec<PathBuf>>;
+    /// Fails with [`ErrorKind::Unsupported`] on a file system that cannot do this.
     fn sync_folder(&self, folder: &Path) -> Result<()>;
     /// Truncates the file if it exists.
     fn create(&self, path: &Path) -> Result<Box<dyn FileHandle>>;
@@ -68,9 +71,9 @@ pub trait Volume: Send + Sync {
 
     /// Syncs every folder above `path`, since any of them may be new.
     fn sync_ancestors(&self, path: &Path) -> Result<()> {
-        use ErrorKind::{InvalidInput, PermissionDenied, ReadOnlyFilesystem};
+        use ErrorKind::{PermissionDenied, ReadOnlyFilesystem, Unsupported};
         // We could not have created anything in a folder that fails in one of these ways.
-        let skipped = [InvalidInput, PermissionDenied, ReadOnlyFilesystem];
+        let skipped = [PermissionDenied, ReadOnlyFilesystem, Unsupported];
         path.ancestors().try_for_each(|path| match self.sync_parent(path) {
             Err(error) if skipped.contains(&error.kind()) => Ok(()),
             synced => synced,
@@ -119,8 +122,14 @@ impl Volume for FileSystem {
     fn sync_folder(&self, folder: &Path) -> Result<()> {
         slow::wait();
         // The parent of a bare name is the empty path.
-        let is_current = folder.as_os_str().is_empty();
-        File::open(if is_current { Path::new(".") } else { folder })?.sync_all()
+        let folder = if folder.as_os_str().is_empty() { Path::new(".") } else { folder };
+        File::open(folder)?.sync_all().map_err(|error| match error.kind() {
+            ErrorKind::InvalidInput | ErrorKind::Unsupported => Error::new(
+                ErrorKind::Unsupported,
+                format!("{} is on a file system that cannot sync a folder", folder.display()),
+            ),
+            _ => error,
+        })
     }
 
     fn create(&self, path: &Path) -> Result<Box<dyn FileHandle>> {
@@ -231,8 +240,7 @@ mod tests {
     fn every_sync_reaches_the_kernel() {
         let device = Path::new("/dev/null");
         let file = FileSystem.open_direct(device).unwrap().sync();
-        for synced in [file, FileSystem.sync_folder(device)] {
-            assert_eq!(synced.unwrap_err().kind(), ErrorKind::InvalidInput);
-        }
+        assert_eq!(file.unwrap_err().kind(), ErrorKind::InvalidInput);
+        assert_eq!(FileSystem.sync_folder(device).unwrap_err().kind(), ErrorKind::Unsupported);
     }
 }

@@ -46,6 +46,7 @@ mod trim;
 mod write_buffer;
 
 use std::collections::BTreeSet;
+use std::path::Path;
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::sync::{Arc, Mutex, Weak};
 use std::time::Duration;
@@ -67,7 +68,7 @@ use meridian_model::{
     StoreKind, Write, codec,
 };
 use meridian_protocol::records::{FeedBatch, Watermark};
-use meridian_storage::volume::{FileSystem, WritePriority};
+use meridian_storage::volume::{FileSystem, Volume, WritePriority};
 use object::WritesChecksum;
 use read_ahead::{PartCache, Prefetcher};
 use replay::ReplayExport;
@@ -277,13 +278,15 @@ pub(crate) fn describe_format(formats: &mut impl FormatRegistry) {
 impl Archive {
     pub(crate) fn open(spec: &StoreSpec, medium: Medium<'_>) -> Result<Self> {
         match medium {
-            Medium::Folder(folder) => {
-                let priority = SharedPriority::default();
-                let folder = LocalBlobStore::open(Arc::new(FileSystem), folder, priority.clone())?;
-                Ok(Self { priority, ..Self::on(Arc::new(folder), spec)? })
-            }
+            Medium::Folder(folder) => Self::in_folder(Arc::new(FileSystem), folder, spec),
             Medium::Memory(disk) => Self::on(Arc::new(disk.clone()), spec),
         }
+    }
+
+    fn in_folder(volume: Arc<dyn Volume>, folder: &Path, spec: &StoreSpec) -> Result<Self> {
+        let priority = SharedPriority::default();
+        let folder = LocalBlobStore::open(volume, folder, priority.clone())?;
+        Ok(Self { priority, ..Self::on(Arc::new(folder), spec)? })
     }
 
     pub(crate) fn on(blobs: Arc<dyn BlobStore>, spec: &StoreSpec) -> Result<Self> {

@@ -8,7 +8,7 @@ mod columns;
 mod spool;
 mod table;
 
-use std::fs::{self, File, Permissions};
+use std::fs::{self, Permissions};
 use std::os::unix::fs::PermissionsExt;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
@@ -19,6 +19,7 @@ use meridian_client::{Client, Event, Start};
 use meridian_model::api::{At, Call, Reply};
 use meridian_model::query::KeyFilter;
 use meridian_model::{Cluster, Key, Position, StoreKind};
+use meridian_storage::volume::{OutputVolume, Volume};
 
 use self::columns::Census;
 use self::spool::{Spool, SpoolWriter};
@@ -135,5 +136,5 @@ fn write(
     checksum::seal(file.as_file())?;
     file.as_file().sync_all()?;
     file.persist_noclobber(path)?;
-    Ok(File::open(folder)?.sync_all()?)
+    Ok(OutputVolume.sync_folder(folder)?)
 }

@@ -5,12 +5,12 @@
 //! its id and stamp are synced here.
 
 use std::fs::{self, File, TryLockError};
-use std::io::Write;
 use std::path::{Path, PathBuf};
 use std::sync::{Arc, Mutex};
 
 use anyhow::{Context, Result, bail, ensure};
 use meridian_model::{Bookmark, Key, LogId, Stamp, codec};
+use meridian_storage::volume::{OutputVolume, Volume};
 use serde::{Deserialize, Serialize};
 use tokio::task::spawn_blocking;
 
@@ -147,12 +147,7 @@ impl Checkpoint {
         let mut saved = self.saved.lock().expect("no holder panics");
         let progress = self.progress();
         if saved.as_ref() != Some(&progress) {
-            let draft = self.path.with_extension("new");
-            let mut file = File::create(&draft)?;
-            file.write_all(&serde_json::to_vec(&progress)?)?;
-            file.sync_all()?;
-            fs::rename(draft, &self.path)?;
-            File::open(self.path.with_file_name("."))?.sync_all()?;
+            OutputVolume.replace(&self.path, &serde_json::to_vec(&progress)?)?;
             *saved = Some(progress);
         }
         Ok(())

@@ -6,11 +6,11 @@ use std::sync::Arc;
 
 use anyhow::{Result, ensure};
 use bytes::Bytes;
-use meridian_storage::volume::{FileSystem, Volume};
+use meridian_storage::volume::{OutputVolume, Volume};
 
 use crate::archive::{Archive, LocalBlobStore};
 use crate::s3::S3Folder;
-use crate::{BlobStore, Medium, StoreSpec};
+use crate::{BlobStore, StoreSpec};
 
 #[derive(Clone)]
 pub enum Location {
@@ -44,7 +44,7 @@ impl Location {
     /// Opens the archive that is kept here, or an empty one, to add to it.
     pub(super) fn open_archive(&self, spec: &StoreSpec) -> crate::Result<Archive> {
         match self {
-            Self::Folder(path) => Archive::open(spec, Medium::Folder(path)),
+            Self::Folder(path) => Archive::in_folder(Arc::new(OutputVolume), path, spec),
             Self::S3(folder) => Archive::on(folder.claim()?, spec),
         }
     }
@@ -61,7 +61,7 @@ impl Location {
     pub(super) fn read(&self, name: &str) -> Result<Option<Bytes>> {
         Ok(match self {
             Self::Folder(path) if !path.join(name).try_exists()? => None,
-            Self::Folder(path) => Some(FileSystem.read_whole(&path.join(name))?.into()),
+            Self::Folder(path) => Some(OutputVolume.read_whole(&path.join(name))?.into()),
             Self::S3(folder) => folder.read(name)?,
         })
     }
@@ -76,8 +76,8 @@ impl Location {
         match self {
             Self::Folder(path) => {
                 let bytes = change(self.read(name)?)?;
-                FileSystem.replace(&path.join(name), &bytes)?;
-                FileSystem.sync_ancestors(path)?;
+                OutputVolume.replace(&path.join(name), &bytes)?;
+                OutputVolume.sync_ancestors(path)?;
                 Ok(bytes)
             }
             Self::S3(folder) => folder.update(name, change),
