@@ -1,5 +1,7 @@
 """A restore goes neither by what release 0.2.0 may have spoiled, nor into its nodes."""
 
+# mypy: allow-untyped-defs
+
 import json
 import re
 import threading
