@@ -43,7 +43,10 @@ final class Supervisor implements AutoCloseable {
     // Once it is closed, so are the sockets, and there is nothing left to time.
     timer = new ScheduledThreadPoolExecutor(1, daemons("meridian-timer"), (task, executor) -> {});
     timer.setRemoveOnCancelPolicy(true);
-    timer.scheduleWithFixedDelay(pool::closeUnused, 10, 10, TimeUnit.SECONDS);
+    // Scheduling a task wakes the timer only if it is the earliest. This one is always due before a
+    // new call's first check, so a call that is answered promptly wakes no other thread.
+    long sweepEvery = PROBE_EVERY.toMillis() / 2;
+    timer.scheduleWithFixedDelay(pool::closeUnused, sweepEvery, sweepEvery, TimeUnit.MILLISECONDS);
   }
 
   private static ThreadFactory daemons(String name) {

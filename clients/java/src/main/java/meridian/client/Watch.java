@@ -67,6 +67,7 @@ public final class Watch implements Iterable<Event>, AutoCloseable {
   private Address gateway;
   private Credentials opener;
   private String lastBookmark;
+  private boolean isAtFirstPage;
 
   Watch(Session session, Filter filter, Cursor start, Duration timeout) {
     session.requireOpen();
@@ -198,6 +199,7 @@ public final class Watch implements Iterable<Event>, AutoCloseable {
     int status = exchange.send(target(REFUSALS.multipliedBy(patience)), opener.headers(), null);
     if (status == 200) {
       events = new EventStream(exchange.body());
+      isAtFirstPage = !isInMidSnapshot();
       return true;
     }
     Failure why = Answer.read(status, exchange).failure();
@@ -241,12 +243,13 @@ public final class Watch implements Iterable<Event>, AutoCloseable {
       throwIfFinal(Failure.fromJson(message.data().object("error")));
       return false;
     }
-    ready = message.toEvent(!isInMidSnapshot());
+    ready = message.toEvent(isAtFirstPage);
     failures = 0;
     failover.reset();
     session.discover(route, gateway);
     if (ready != null) {
       cursor = ready.cursor();
+      isAtFirstPage = false;
       String bookmark = message.bookmark();
       if (!bookmark.isEmpty() && !bookmark.equals(lastBookmark)) {
         session.bookmarks.absorb(bookmark, lastBookmark);

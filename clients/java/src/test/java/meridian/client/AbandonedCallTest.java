@@ -10,6 +10,8 @@ import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.ExecutorService;
@@ -27,12 +29,15 @@ class AbandonedCallTest {
 
   private final ExecutorService callers = Executors.newCachedThreadPool();
   private FakeGateway gateway;
+  private Session session;
   private Meridian db;
 
   @BeforeEach
   void startSilentGateway() throws IOException {
     gateway = new FakeGateway((path, body) -> null);
-    db = gateway.client();
+    session =
+        new Session("test", List.of(List.of(Address.parse(gateway.url(), false))), null, null);
+    db = new Meridian(session, Duration.ofSeconds(60), 16, false);
   }
 
   @AfterEach
@@ -93,11 +98,9 @@ class AbandonedCallTest {
             },
             new Anchor());
     call.parts.add(new Part(UPDATE.toPlainWrite(), UPDATE.key));
-    try (var session =
-        new Session("test", List.of(List.of(Address.parse(gateway.url(), false))), null, null)) {
-      var request = new Request<>(session, call, null, Duration.ofSeconds(60), () -> call.reply);
-      assertEquals(bug, assertThrows(UnknownOutcomeException.class, request::send).getCause());
-    }
+
+    var request = new Request<>(session, call, null, Duration.ofSeconds(60), () -> call.reply);
+    assertEquals(bug, assertThrows(UnknownOutcomeException.class, request::send).getCause());
   }
 
   @Test
@@ -121,6 +124,12 @@ class AbandonedCallTest {
     int calls = Session.MOST_CALLS_AT_ONCE + 20;
     var ended = new CountDownLatch(calls);
     var unknown = new AtomicInteger();
+    Set<Object> idsReceived = ConcurrentHashMap.newKeySet();
+    gateway.script =
+        (path, body) -> {
+          idsReceived.add(Json.parse(body).object("id"));
+          return null;
+        };
     for (int call = 0; call < calls; call++) {
       callers.execute(
           () -> {
@@ -131,15 +140,17 @@ class AbandonedCallTest {
             ended.countDown();
           });
     }
-    FakeGateway.eventually(() -> gateway.count("/v1/write") >= Session.MOST_CALLS_AT_ONCE);
+    FakeGateway.eventually(
+        () ->
+            idsReceived.size() >= Session.MOST_CALLS_AT_ONCE
+                && session.permits.getQueueLength() == 20);
     long probes =
         Thread.getAllStackTraces().keySet().stream()
             .filter(it -> it.getName().startsWith("meridian-"))
             .count();
     assertTrue(probes < 20, probes + " threads");
-    // Only probes may leave a connection, which is idle.
-    assertTrue(gateway.connections.size() < calls, gateway.connections.size() + " connections");
     callers.shutdownNow();
+    // Only probes may leave connections, which are idle.
     FakeGateway.eventually(() -> ended.getCount() == 0 && gateway.connections.size() < 20);
     assertTrue(unknown.get() >= Session.MOST_CALLS_AT_ONCE);
 

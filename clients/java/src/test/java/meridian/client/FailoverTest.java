@@ -19,8 +19,7 @@ class FailoverTest {
     try (var gateway = new FakeGateway((path, body) -> FakeGateway.WRITTEN);
         Meridian db = gateway.client()) {
       db.write(UPDATE);
-      gateway.stop();
-      FakeGateway.eventually(gateway.connections::isEmpty);
+      gateway.kill();
       assertThrows(
           RefusedException.class, () -> db.withTimeout(Duration.ofMillis(300)).write(UPDATE));
     }
@@ -28,13 +27,13 @@ class FailoverTest {
 
   @Test
   void aClientMovesToAGatewayThatItWasNotGiven() throws Exception {
-    try (var first = new FakeGateway(null);
+    try (var first = new FakeGateway((path, body) -> FakeGateway.WRITTEN);
         var second = new FakeGateway((path, body) -> FakeGateway.WRITTEN);
         Meridian db = first.client()) {
-      String list =
+      first.gatewayList =
           "{\"regions\":[{\"name\":\"east\",\"gateways\":[{\"url\":\"%s\"}],\"leaving\":[\"%s\"]}]}"
               .formatted(second.url(), first.url());
-      first.script = (path, body) -> path.equals("/v1/gateways") ? list : FakeGateway.WRITTEN;
+
       FakeGateway.eventually(() -> db.write(UPDATE) == 7 && second.count("/v1/write") > 0);
     }
   }

@@ -18,6 +18,7 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
+import java.util.concurrent.TimeUnit;
 
 /**
  * A server on the loopback address that answers as a test tells it to, and counts its connections.
@@ -31,13 +32,16 @@ final class FakeGateway implements AutoCloseable {
     String answer(String path, String body) throws InterruptedException;
   }
 
+  /** The paths of the calls that the script has been given. */
   final List<String> paths = new CopyOnWriteArrayList<>();
+
   final Set<Socket> connections = ConcurrentHashMap.newKeySet();
   volatile Script script;
+  volatile String gatewayList = "{}";
   private final ServerSocket server = new ServerSocket(0, 1_000, InetAddress.getLoopbackAddress());
   private final ExecutorService threads = Executors.newCachedThreadPool();
 
-  /** Stamps and probes are answered without the script. */
+  /** Stamps, probes and the list of gateways are answered without the script. */
   FakeGateway(Script script) throws IOException {
     this.script = script;
     threads.submit(
@@ -79,9 +83,15 @@ final class FakeGateway implements AutoCloseable {
       for (String first; (first = in.readLine()) != null; ) {
         String path = first.split("[ ?]")[1];
         String body = readBody(in);
-        paths.add(path);
         String answer =
-            path.equals("/v1/stamp") || path.equals("/livez") ? STAMP : script.answer(path, body);
+            switch (path) {
+              case "/v1/stamp", "/livez" -> STAMP;
+              case "/v1/gateways" -> gatewayList;
+              default -> {
+                paths.add(path);
+                yield script.answer(path, body);
+              }
+            };
         if (answer != null) {
           String head =
               "HTTP/1.1 200 OK\r\nmeridian-direct: 1\r\nContent-Length: "
@@ -111,16 +121,17 @@ final class FakeGateway implements AutoCloseable {
   }
 
   /** Stops as a killed process does, and returns once every connection has been closed. */
-  void stop() throws IOException {
+  void kill() throws IOException, InterruptedException {
+    close();
+    threads.awaitTermination(1, TimeUnit.MINUTES);
+  }
+
+  @Override
+  public void close() throws IOException {
     server.close();
     for (Socket socket : connections) {
       socket.close();
     }
     threads.shutdownNow();
-  }
-
-  @Override
-  public void close() throws IOException {
-    stop();
   }
 }

@@ -1,6 +1,7 @@
 package meridian.client;
 
 import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertInstanceOf;
 import static org.junit.jupiter.api.Assertions.assertThrows;
 
 import java.io.IOException;
@@ -31,7 +32,7 @@ class NothingIsSentTest {
   void checkThatNothingWasSent() throws IOException {
     db.close();
     gateway.close();
-    assertEquals(gateway.count("/v1/stamp"), gateway.paths.size(), gateway.paths.toString());
+    assertEquals(List.of(), gateway.paths);
   }
 
   @Test
@@ -126,7 +127,8 @@ class NothingIsSentTest {
         RequestId.parse(
             "{\"client\":\"c\",\"sequence\":4,\"settled_below\":0,\"stamp\":\"s\",\"region\":0,\"holder\":\"depot\"}");
     assertEquals(id, RequestId.parse(id.toString()));
-    assertThrows(UnknownOutcomeException.class, () -> db.prepareWrite(UPDATE, id).send());
+    var unknown = assertThrows(UnknownOutcomeException.class, db.prepareWrite(UPDATE, id)::send);
+    assertInstanceOf(ForbiddenException.class, unknown.obstacle());
     assertThrows(InvalidRequestException.class, () -> RequestId.parse("{\"client\":\"c\"}"));
   }
 }
