@@ -175,6 +175,7 @@ Triples are east / central / west, in ms. The least that physics allows a commit
 - [hedged-calls](hedged-calls.md): a client goes round a stalled gateway within milliseconds.
 - [python-client](python-client.md): HTTP, and one set of rules for blocking and asyncio.
 - [python-connections](python-connections.md): each call borrows its own connection, from its event loop's pool.
+- [java-client](java-client.md): blocking HTTP on the caller's thread, and each call's time beside Go's.
 - [concurrent-bookmarks](concurrent-bookmarks.md): how a program with no library keeps its bookmarks.
 - [security](security.md): TLS, tokens and prefixes.
 - [hostile-clients](hostile-clients.md): the holes that a second reading found.
