@@ -45,13 +45,24 @@ If one runs with an old disk too, it waits until that is stopped: two such nodes
 
 A second reader found that the first version said nothing in the second case, and waited for ever for hubs that only a lost change had added. Test: `a_node_does_not_wait_for_hubs_that_only_lost_changes_added`.
 
-## What is left
+## The lost changes can still return, but delete nothing
 
 The lost changes removed those machines, and one node is put back and started over 10 s before any of them. It hears just what it would if it alone had an old disk, and they were gone for good.
-Expected to fail: `new_hubs_are_not_believed_while_the_machines_that_they_replaced_have_yet_to_be_put_back`.
+So it must take up the lost configuration. These are the ways of refusing that were considered:
 
 | option | why not |
 |---|---|
 | Wait for a known hub, or for an operator, however long. | It closes this, which is outside the fault model, and breaks promises 19 and 22 inside it. A region that was away while another's machines were replaced would never rejoin that one while the third is down: `a_region_that_was_away_learns_the_configuration_from_nodes_that_it_never_knew`. Nor would an emptied node of a region whose other two machines are new. |
 | Let any known hub with an older version object. | The same region's own hubs would. |
 | Always ask the seed of `--join`. | The flag stays in service files, and the seed may be a node that was not put back. |
+
+What can be prevented is the harm. Of all the changes, only a retention deletes data with no further evidence: a move deletes a folder only once its heirs are refilled. So a retention now counts only if the log has it.
+
+- A hub attests no version that is ahead of its log and has another retention. An archive or a stream ages its history only through a time that most of its region's hubs have attested.
+- The merger's leader knows every change that the log has. If its node has another retention, it commits the log's again, ahead of any other change. Otherwise the next amendment would have carried the lost one into the log, and until then the node would never have been confirmed.
+
+Attesting no version at all that is ahead of the log would be simpler. But after a blackout the log may need a move that only another hub knows of, and a recall is never in the log.
+
+Tests: `a_hub_that_was_put_back_attests_no_retention_that_its_log_lacks`, which replaces the expected failure, and `a_retention_that_the_log_has_lost_deletes_nothing_though_every_node_has_it`, on real processes.
+
+A region in which most hubs were not put back still has the later log, with its retention, and trims by that. It has not been put back in any sense that a node could see.

@@ -112,6 +112,9 @@ pub struct LoggedConfiguration {
     /// Of that fold.
     pub timeline: Timeline,
     pub time: LogTime,
+    /// The only retention by which history may be deleted.
+    #[serde(default)]
+    pub retention: Option<Duration>,
 }
 
 /// How full a certifier's, or a stripe's, dedup table is.

@@ -412,7 +412,7 @@ impl Agent {
         let nodes = Vec::from_iter(cluster.nodes_in(hub.region()));
         let removed = self.census.poll(now, &nodes);
         orders.extend(removed.into_iter().map(|node| (node, NodeMessage::of(cluster))));
-        let attestation = Attestation::of(own);
+        let attestation = Attestation::of(cluster, own);
         let poll = NodeMessage::Poll { boot: self.boot, asked: now, version, attestation };
         orders.extend(nodes.into_iter().map(|node| (node, poll.clone())));
         effects.extend(orders.into_iter().map(|(node, order)| AgentEffect::Send(node, order)));

@@ -247,13 +247,23 @@ fn a_node_does_not_wait_for_hubs_that_only_lost_changes_added() {
     assert_eq!(node.cluster.version(), live.version());
 }
 
-// Known issue: later-configuration-spreads. It hears just what the stale node above ends by hearing.
+/// It hears just what the stale node above ends by hearing, so it must take up the lost configuration.
 #[test]
-#[should_panic(expected = "it took the lost configuration")]
-fn new_hubs_are_not_believed_while_the_machines_that_they_replaced_have_yet_to_be_put_back() {
+fn a_hub_that_was_put_back_attests_no_retention_that_its_log_lacks() {
     let (lost, mut put_back) = (with_two_machines_replaced(), TestNode::new(2, &founded()));
     (0..60).for_each(|_| hear_the_new_hubs(&mut put_back, &lost));
-    assert_eq!(put_back.cluster.retention(), None, "it took the lost configuration");
+    assert_eq!(put_back.cluster.version(), lost.version());
+    for (retention, is_attested) in [(None, false), (lost.retention(), true)] {
+        let logged = Some(LoggedConfiguration { retention, ..Default::default() });
+        put_back.roles = vec![RoleReport { logged, ..running(HUB.in_lane(Lane(2)), true) }];
+        put_back.now = put_back.now + Duration::from_secs(1);
+        let sent = put_back.hear(SPARE, NodeMessage::Has(lost.version()));
+        let attestation = sent.iter().find_map(|it| match it {
+            AgentEffect::Send(_, NodeMessage::Poll { attestation, .. }) => Some(*attestation),
+            _ => None,
+        });
+        assert_eq!(attestation.unwrap() != Attestation::Unknown, is_attested);
+    }
 }
 
 // Known issue: stale-node-waits-for-a-removal.

@@ -7,6 +7,7 @@ use std::collections::BTreeMap;
 
 use meridian_model::cluster::{RoleName, Version};
 use meridian_model::{Cluster, LogTime, Peer, Region, StoreKind};
+use meridian_protocol::status::LoggedConfiguration;
 use serde::{Deserialize, Serialize};
 
 use crate::NodeReport;
@@ -28,9 +29,15 @@ pub enum Attestation {
 }
 
 impl Attestation {
-    pub(crate) fn of(own: &NodeReport) -> Self {
+    /// A version that is ahead of the log may be from a lost branch. It is attested all the same, since the
+    /// log may need its moves to go on, unless it would delete history by a retention that the log lacks.
+    pub(crate) fn of(cluster: &Cluster, own: &NodeReport) -> Self {
+        let bears_out = |logged: &LoggedConfiguration| {
+            own.version == logged.version
+                || (own.version.includes(logged.version) && cluster.retention() == logged.retention)
+        };
         let through = own.roles.iter().find_map(|hub| {
-            let logged = hub.logged.filter(|logged| own.version.includes(logged.version))?;
+            let logged = hub.logged.filter(bears_out)?;
             Some(Self::Through { time: logged.time, is_registered: hub.is_registered })
         });
         through.unwrap_or(Self::Unknown)

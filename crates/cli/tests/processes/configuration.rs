@@ -141,6 +141,30 @@ async fn a_node_that_was_not_put_back_loses_its_configuration_and_does_not_sprea
     }
 }
 
+#[tokio::test]
+async fn a_retention_that_the_log_has_lost_deletes_nothing_though_every_node_has_it() {
+    let mut site = Site::found(&[EVERYTHING]).await;
+    let gateway = HttpGateway(site.cluster.nodes()[0].api.clone());
+    for step in 0..3 {
+        gateway.ok("write", json!({"entity": "crate/1", "set": {"step": step}})).await;
+    }
+    site.running.clear();
+    site.shell("cp -a n0 copy");
+    site.start([0]);
+    site.until_ready([0]).await;
+    site.command("retention set 1s").await;
+    let saved = site.folder(0).join("configuration");
+    eventually("the node saves it", async || fs::metadata(&saved).ok()).await;
+    site.running.clear();
+    site.shell("mv n0/configuration copy && rm -r n0 && mv copy n0");
+    site.start([0]);
+    let is_lifted = async || site.configuration(0).await.retention().is_none().then_some(());
+    eventually("the log's retention is back", is_lifted).await;
+    site.until_ready([0]).await;
+    let history = gateway.ok("history", json!({"entity": "crate/1", "latest": true})).await;
+    assert_eq!(history["changes"].as_array().unwrap().len(), 3, "{history}");
+}
+
 /// Only n3 has the last write, and it is stopped.
 async fn put_back_beside(stores: &str) -> Site {
     let mut site = Site::found(&[EVERYTHING, EVERYTHING, EVERYTHING, stores, ""]).await;

@@ -3,7 +3,7 @@
 
 use std::sync::Arc;
 
-use meridian_model::cluster::Amendment;
+use meridian_model::cluster::{Amendment, Change};
 use meridian_model::{Cluster, Instant};
 use meridian_protocol::Effect;
 use meridian_protocol::records::Fold;
@@ -16,22 +16,37 @@ impl Hub {
     pub(super) fn amend(&mut self, amendment: &Amendment) {
         // A recall may have crossed a change, which the node has yet to put right.
         if self.cluster.version().includes(self.logged_version) {
-            let next = |timeline| Some(self.cluster.amend(amendment, timeline).ok()?.encode());
-            self.merger.amend(next);
+            let undo = self.has_lost_retention().then_some(self.logged_retention);
+            self.merger.amend(|timeline| {
+                let mut amendment = amendment.clone();
+                amendment.changes.splice(..0, undo.map(Change::SetRetention));
+                Some(self.cluster.amend(&amendment, timeline).ok()?.encode())
+            });
         }
+    }
+
+    /// A leader knows every change that the log has, so any other retention that its node has heard of
+    /// was lost when the cluster was put back. Other hubs may only be behind.
+    fn has_lost_retention(&self) -> bool {
+        self.cluster.version() != self.logged_version
+            && self.cluster.retention() != self.logged_retention
     }
 
     pub(super) fn logged_configuration(&self) -> LoggedConfiguration {
         let Fold { timeline, time, .. } = *self.merger.last_committed();
-        LoggedConfiguration { version: self.logged_version, timeline, time }
+        let (version, retention) = (self.logged_version, self.logged_retention);
+        LoggedConfiguration { version, timeline, time, retention }
     }
 
     pub(super) fn announce_configuration(&mut self, now: Instant, effects: &mut Vec<Effect>) {
         if let Some(logged) = self.merger.take_configured() {
             let cluster = Arc::new(Cluster::decode(logged).expect("a leader has checked it"));
-            self.logged_version = cluster.version();
+            (self.logged_version, self.logged_retention) = (cluster.version(), cluster.retention());
             self.configure(now, Arc::clone(&cluster));
             effects.push(Effect::Configured(cluster));
+        }
+        if self.has_lost_retention() {
+            self.amend(&Amendment { expects: self.cluster.version(), changes: Vec::new() });
         }
     }
 
