@@ -3,7 +3,6 @@
 Independent tests of the fixes left these. Each comes from reading the code, unless it says that it was seen.
 
 ## These could lose data or give a wrong answer
-- A node that starts with a lost configuration runs a lost set's store until it hears of the log's, which takes about a second. If that store had saved nothing of the lost branch, and the log has given its number to a set that serves, it may answer for the wrong shape meanwhile.
 - Tables in PostgreSQL that are published again by hand, with no new subscription, may give a subscriber wrong rows. The guide warns of it.
 
 ## These could stop progress
@@ -17,6 +16,6 @@ Independent tests of the fixes left these. Each comes from reading the code, unl
 - Seen: for a folder that is kept, or a role that does not close, `status` has a repair's heading and advice. Its detail is right.
 - Seen: a spool that is already left over goes at the next change of configuration, and not at a start.
 - Seen: `status` says only "starting or stuck" when a publication that the node's role does not own has stopped a copy in PostgreSQL.
-- Only the node's log names a `.lost` folder, or an old one whose manifest cannot be read.
+- Only the node's log names an old folder whose manifest cannot be read.
 - The same `localhost` URL on two machines is taken for one schema.
 - A command that falls back on the cluster file's nodes takes their configuration, even if it remembers a later one.

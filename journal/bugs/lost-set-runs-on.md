@@ -14,3 +14,11 @@ A role goes on only if its stamp would be the same. Otherwise it is retired and 
 
 ## Cost
 None.
+
+## Before the node has heard of the log's configuration
+For about a second after its start the lost store still ran. If it had saved nothing of the lost branch, its stripe confirmed it, and it could answer for the wrong buckets or attributes, seed a sibling, or let the log be trimmed.
+
+A store of any set but the founding one now counts as `unconfirmed` until most of its region's hubs have attested its node's very version. One hub would not do, since the node may have that hub itself.
+The founding sets have the same shape on every branch, so they wait for nothing. The others answer up to a second later after a start.
+
+Test: `a_store_of_a_later_set_answers_nothing_until_its_configuration_is_confirmed`, in `crates/stores/tests/replica/replay.rs`.

@@ -65,10 +65,11 @@ impl Confirmation {
     /// Through which time this role may rely on the configuration. `None` if there is nothing to tell it.
     pub(crate) fn through(&self, cluster: &Cluster, role: Peer) -> Option<LogTime> {
         // Deleting can wait for most hubs, and for their upgrade. A search cannot.
+        let most_hubs = (cluster.lanes().len() / 2 + 1, None);
         let (hubs, unstated) = match role {
-            Peer::Store { kind: StoreKind::Archive | StoreKind::Stream, .. } => {
-                (cluster.lanes().len() / 2 + 1, None)
-            }
+            Peer::Store { kind: StoreKind::Archive | StoreKind::Stream, .. } => most_hubs,
+            // A lost change may have made its set, and the log have given the same number to another.
+            Peer::Store { .. } if !cluster.set_of(role)?.is_founding() => most_hubs,
             Peer::Gateway { .. } => (1, Some(LogTime::NEVER)),
             _ => return None,
         };

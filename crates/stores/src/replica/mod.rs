@@ -118,6 +118,9 @@ pub struct StoreReplica {
     retention: Option<Duration>,
     /// See [`Input::ConfirmedThrough`].
     retention_holds_through: LogTime,
+    /// Its set was made by a change that the hubs have yet to confirm. If the log has lost that change, it
+    /// may have given the same numbers to shards of other buckets or attributes.
+    is_of_unconfirmed_set: bool,
     held: bool,
     low_on_disk: bool,
     stranded_since: Option<Instant>,
@@ -257,6 +260,7 @@ impl StoreReplica {
             compaction_blocked: None,
             retention: cluster.retention(),
             retention_holds_through: LogTime::NEVER,
+            is_of_unconfirmed_set: cluster.set_of(me).is_some_and(|set| !set.is_founding()),
             held: false,
             low_on_disk: false,
             stranded_since: None,
@@ -576,7 +580,10 @@ impl StoreReplica {
         if self.differs_from_sibling {
             return LogCheck::Diverged;
         }
-        self.confirmation.log_check(self.applied)
+        match self.confirmation.log_check(self.applied) {
+            LogCheck::Confirmed if self.is_of_unconfirmed_set => LogCheck::Unconfirmed,
+            check => check,
+        }
     }
 
     fn is_confirmed(&self) -> bool {
@@ -612,6 +619,7 @@ impl Role for StoreReplica {
             }
             Input::ConfirmedThrough(time) => {
                 self.retention_holds_through = time;
+                self.is_of_unconfirmed_set &= time == LogTime::ZERO;
                 self.wants_compaction |= self.kind == StoreKind::Stream && self.retention.is_some();
             }
             Input::Amend(_)

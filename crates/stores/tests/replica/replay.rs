@@ -4,8 +4,8 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use meridian_model::cluster::{Change, SetPlan};
-use meridian_model::query::{Query, QueryAnswer};
-use meridian_model::{Peer, Position, Shard, StoreKind};
+use meridian_model::query::{Query, QueryAnswer, QueryBudget};
+use meridian_model::{LogTime, Peer, Position, Shard, StoreKind};
 use meridian_protocol::status::{Status, StoreActivity};
 use meridian_protocol::{Input, Message, Trouble};
 use meridian_stores::{
@@ -212,6 +212,27 @@ fn a_new_shard_of_the_archive_forgets_what_the_old_one_has_though_the_log_still_
     world.start(new);
     world.catch_up();
     assert!(is_forgotten(&*world.copies[&new].store));
+}
+
+/// A lost change may have made its set, and the log have given the same numbers to another.
+#[test]
+fn a_store_of_a_later_set_answers_nothing_until_its_configuration_is_confirmed() {
+    let mut world = ReplicaWorld::new(0, &[]);
+    let hosts = [ME, FAR[0], FAR[1]].map(|it| world.cluster.host(it).unwrap());
+    let (kind, hosts) = (StoreKind::Kv, vec![hosts.into()]);
+    let plan = SetPlan { kind, attributes: Default::default(), hosts };
+    world.cluster.apply(&Change::Build(plan.into())).unwrap();
+    let new = Peer::Store { region: ME.region(), kind, shard: Shard(1), copy: 0 };
+    world.start(new);
+    world.write(3);
+    world.catch_up();
+    for (id, confirmed_through) in [(0, LogTime::ZERO), (1, LogTime::from_micros(1))] {
+        world.input(new, Input::ConfirmedThrough(confirmed_through));
+        world.ask_copy(new, QueryBudget::Light, [id], 3, &crate::common::get_all("entity/3"));
+        world.run_for(1_000);
+    }
+    assert!(world.answers()[&0].is_err(), "it answered by an unconfirmed configuration");
+    assert!(world.answers()[&1].is_ok());
 }
 
 #[test]

@@ -276,6 +276,17 @@ impl ReplicaWorld {
         at: u64,
         query: &Query,
     ) {
+        self.ask_copy(ME, budget, ids, at, query);
+    }
+
+    pub(crate) fn ask_copy(
+        &mut self,
+        copy: Peer,
+        budget: QueryBudget,
+        ids: impl IntoIterator<Item = u64>,
+        at: u64,
+        query: &Query,
+    ) {
         let (at, timeout) = (Position(at), Duration::from_secs(2));
         let ask = |it| QueryRequest {
             correlation_id: CorrelationId(it),
@@ -287,7 +298,7 @@ impl ReplicaWorld {
             query: query.clone(),
         };
         let message = Message::Queries(ids.into_iter().map(ask).collect());
-        self.input(ME, Input::Message { from: GATEWAY, message });
+        self.input(copy, Input::Message { from: GATEWAY, message });
     }
 
     /// Every reply so far, in order, with its correlation id.
