@@ -12,6 +12,7 @@ pub mod console;
 mod cut_links;
 mod diagnosis;
 pub mod http;
+mod kept_folders;
 mod lost_shards;
 mod moves;
 mod quorum_read;

@@ -183,6 +183,7 @@ fn status(cluster: &Cluster, index: usize, count: u64) -> NodeStatus {
         version: String::new(),
         editions: Default::default(),
         disk_use: None,
+        kept_folders: Default::default(),
         impasses: Vec::new(),
         name: cluster.nodes()[index].name.clone(),
         cluster: cluster.id(),

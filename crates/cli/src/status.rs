@@ -41,6 +41,7 @@ pub(crate) async fn run(context: &GlobalArgs) -> Result<Exit> {
     let mut findings = diagnose(cluster, symptoms);
     findings.extend(status.finding_on_times());
     findings.extend(meridian_admin::finding_on_zones(cluster));
+    findings.extend(status.finding_on_kept_folders());
     let nodes = status.answers().map(|(node, answer)| {
         json!({"name": node.name, "region": node.region, "http": cluster.url(node),
                "zone": node.zone, "roles": node.roles,

@@ -46,6 +46,7 @@ pub(crate) async fn run(supervisor: &mut Supervisor, repair_after: Duration) -> 
         if is_polled || now >= agent.wake_at() {
             let answers = admin.roles().await.into_iter();
             roles = answers.filter_map(|it| Some(RoleReport::of(it.peer, &it.status?))).collect();
+            supervisor.spent_replicas.note(&admin.cluster(), &roles);
         }
         let mut own = NodeReport {
             roles: roles.clone(),
@@ -96,8 +97,10 @@ fn publish_impasses(admin: &Admin, impasses: Vec<Impasse>) {
 async fn measure_disk(admin: Arc<Admin>, folder: Arc<NodeFolder>) {
     loop {
         let folder = Arc::clone(&folder);
-        let measured = spawn_blocking(move || folder.folder_sizes()).await;
-        *lock(&admin.folder_sizes) = measured.ok();
+        let measure = move || (folder.folder_sizes(), folder.kept_folders());
+        let (sizes, kept) = spawn_blocking(measure).await.ok().unzip();
+        *lock(&admin.folder_sizes) = sizes;
+        *lock(&admin.kept_folders) = kept.unwrap_or_default();
         sleep(MEASURE_EVERY).await;
     }
 }

@@ -10,9 +10,9 @@ use meridian_api::trust::Keyring;
 use meridian_model::cluster::{Membership, RoleName, Version};
 use meridian_model::{Cluster, LogPoint, Peer};
 use meridian_protocol::Input;
-use meridian_steward::Impasse;
+use meridian_steward::{Impasse, SpentReplicas};
 use meridian_storage::space::{SpaceLevel, is_full};
-use meridian_storage::volume::{FileSystem, open_file_limit};
+use meridian_storage::volume::open_file_limit;
 use meridian_stores::Recipes;
 use meridian_stores::postgres::PgShard;
 use tokio::net::TcpListener;
@@ -24,7 +24,6 @@ use crate::admin::Admin;
 use crate::client_port::ClientPort;
 use crate::folder::NodeFolder;
 use crate::folder::configuration::Leftovers;
-use crate::folder::disputes::keep_as_lost;
 use crate::host::{NodeClock, RoleHost, Throttle};
 use crate::inbox::InboxItem;
 use crate::metrics::Metrics;
@@ -61,6 +60,7 @@ pub(crate) struct Supervisor {
     /// False while there is no room to save the configuration that the node has adopted, or a role that it
     /// has lost is still closing.
     pub(crate) is_saved: bool,
+    pub(crate) spent_replicas: SpentReplicas,
     leftovers: Leftovers,
     deletions: BTreeMap<RoleName, JoinHandle<()>>,
     /// The leftovers that have been logged as impossible to rename.
@@ -73,8 +73,6 @@ pub(crate) struct Supervisor {
     running: BTreeMap<Peer, JoinHandle<()>>,
     /// Roles that have been retired, and still have their folders open. With when they were retired.
     closing: Vec<(Peer, JoinHandle<()>, Instant)>,
-    /// Those of the retired replicas whose folders are to be set aside.
-    lost: Vec<Peer>,
     /// Replicas that are not started, since the node began without its configuration and with another
     /// lane's folder.
     held_back: BTreeSet<Peer>,
@@ -100,6 +98,7 @@ impl Supervisor {
             clock,
             folder,
             is_saved: true,
+            spent_replicas: SpentReplicas::default(),
             leftovers,
             deletions: BTreeMap::new(),
             immovable: BTreeSet::new(),
@@ -110,7 +109,6 @@ impl Supervisor {
             log_pool: Arc::new(resources.log_pool()),
             running: BTreeMap::new(),
             closing: Vec::new(),
-            lost: Vec::new(),
             held_back,
             clients: ClientPort::new(clients, console, cores)?,
         };
@@ -153,8 +151,6 @@ impl Supervisor {
                 inbox.retire();
             }
         }
-        let is_lost = |role: &&Peer| is_of_a_lost_branch(**role, index, &before.cluster, &cluster);
-        self.lost.extend(self.running.keys().filter(is_lost));
         let retired = self.running.extract_if(.., |role, _| !goes_on(role));
         let now = Instant::now();
         for (role, mut task) in Vec::from_iter(retired) {
@@ -194,7 +190,6 @@ impl Supervisor {
             self.is_saved = false;
             return self.make_room_to_close().await;
         }
-        self.set_lost_replicas_aside().await?;
         self.delete_other_lanes().await?;
         self.delete_spools().await?;
         let (cluster, folder) = (self.admin.cluster(), Arc::clone(&self.folder));
@@ -228,21 +223,6 @@ impl Supervisor {
             folder.leftovers(&cluster, index, &closing)
         };
         self.note_leftovers(spawn_blocking(make_room).await?);
-        Ok(())
-    }
-
-    async fn set_lost_replicas_aside(&mut self) -> Result<()> {
-        for role in std::mem::take(&mut self.lost) {
-            let dir = self.folder.of(role);
-            match spawn_blocking(move || keep_as_lost(&FileSystem, &dir)).await? {
-                Ok(aside) => tracing::warn!(
-                    "{role} may hold what the log has lost; it is left in {}, for an operator to \
-                     delete",
-                    aside.display()
-                ),
-                Err(error) => tracing::warn!("cannot set the old folder of {role} aside: {error}"),
-            }
-        }
         Ok(())
     }
 
@@ -322,13 +302,16 @@ impl Supervisor {
     }
 
     /// Deleting may take minutes, and a node that answered no poll meanwhile would be taken for dead.
-    /// The inner error says that the folder could not even be renamed.
+    /// The inner error says that the folder could not even be renamed. A replica's folder that may have
+    /// the last copy of acked writes is only set aside.
     async fn begin_deleting(&mut self, role: RoleName) -> Result<Result<()>> {
         if let Some(earlier) = self.deletions.remove(&role) {
             earlier.await?;
         }
         let folder = Arc::clone(&self.folder);
-        let renamed = spawn_blocking(move || folder.discard(role)).await?;
+        let must_keep = self.spent_replicas.must_keep(role);
+        let rename = if must_keep { NodeFolder::set_aside } else { NodeFolder::discard };
+        let renamed = spawn_blocking(move || rename(&folder, role)).await?;
         if renamed.is_ok() {
             let folder = Arc::clone(&self.folder);
             let delete = move || folder.delete_discarded(|it| it == role);
@@ -381,15 +364,6 @@ impl Supervisor {
         transport.dial_ahead();
         self.clients.serve(&self.admin, resources.queues())
     }
-}
-
-/// Whether it is a replica that `node` had by changes which `after` is known to lack, and will not be given
-/// back. Nothing compares a replica's folder with the log, and it may have the only copy of acked writes.
-fn is_of_a_lost_branch(role: Peer, node: usize, before: &Cluster, after: &Cluster) -> bool {
-    role.lane().is_some()
-        && !after.version().includes(before.version())
-        && after.host(role) != Some(node)
-        && after.move_of(role).is_none_or(|it| it.from != node)
 }
 
 fn note_stopped(role: Peer, ended: Result<(), JoinError>) -> Result<()> {

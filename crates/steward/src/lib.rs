@@ -18,6 +18,7 @@ mod placement;
 mod recall;
 mod report;
 mod sets;
+mod spent;
 mod steward;
 #[cfg(test)]
 mod tests;
@@ -30,6 +31,7 @@ pub use confirmation::Attestation;
 pub use placement::Placement;
 pub use recall::{recall, stranded_replica};
 pub use report::{DiskUse, NodeReport, RoleReport};
+pub use spent::SpentReplicas;
 pub use steward::Impasse;
 pub use upgrade::{NodeEditions, Upgrade, UpgradePhase, UpgradeStep};
 

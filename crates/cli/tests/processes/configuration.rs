@@ -302,6 +302,10 @@ async fn assert_that_n3_keeps_its_replica(mut site: Site) {
     let [folder, aside] = ["stripe-0", "stripe-0.lost"].map(|it| site.folder(3).join(it));
     eventually("its folder goes", async || (!folder.exists()).then_some(())).await;
     assert!(aside.exists(), "the last copy of a write has been deleted");
+    let is_named = |it: &ClusterStatus| {
+        it.finding_on_kept_folders().is_some_and(|it| it.details == ["n3 has kept stripe-0.lost"])
+    };
+    wait_for(&site.cluster, TIMEOUT, is_named).await.unwrap();
 }
 
 #[tokio::test]
@@ -310,8 +314,7 @@ async fn a_replica_that_only_a_lost_change_moved_is_set_aside() {
 }
 
 #[tokio::test]
-#[should_panic(expected = "the last copy of a write has been deleted")]
-async fn so_is_one_whose_node_was_down_while_the_log_made_more_changes() {
+async fn a_lost_replica_is_set_aside_though_the_log_has_made_more_changes_than_it_lost() {
     let site = put_back_to_before_a_replica_moved().await;
     let lost = meridian_server::saved_configuration(&site.folder(3)).unwrap().unwrap().version();
     for days in 0..=lost.number {

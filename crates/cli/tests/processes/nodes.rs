@@ -1,5 +1,6 @@
 //! The runbook's procedures for adding, removing and replacing machines, and for repair.
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use meridian_admin::http;
@@ -160,8 +161,13 @@ async fn a_dead_worker_and_then_a_dead_hub_are_made_good_with_no_operator() {
         eventually(&format!("{dead}'s roles run elsewhere"), is_repaired).await;
     }
     load.assert_all_kept(&demo, &demo.gateway("east-7")).await;
-    let is_emptied = async || (!has_role_folders(&demo, "east-4")).then_some(());
-    eventually("the returned node deletes its old folders", is_emptied).await;
+    let has_only_its_replicas = async || {
+        let paths = std::fs::read_dir(demo.path("east-4")).unwrap().map(|it| it.unwrap().path());
+        let folders = BTreeSet::from_iter(paths.filter(|it| it.is_dir()));
+        let kept = ["stripe-0.lost", "stripe-1.lost"].map(|it| demo.path("east-4").join(it));
+        (folders == kept.into()).then_some(())
+    };
+    eventually("the returned node deletes its stores' folders", has_only_its_replicas).await;
 }
 
 #[tokio::test]

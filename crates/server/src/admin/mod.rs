@@ -7,7 +7,7 @@ pub(crate) mod probes;
 mod single_flight;
 pub(crate) mod status_log;
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::{Arc, Mutex};
 use std::time::Duration;
@@ -61,6 +61,7 @@ pub(crate) struct Admin {
     pub(crate) front: ArcSwapOption<FrontEnd>,
     /// As they were last measured.
     pub(crate) folder_sizes: Mutex<Option<BTreeMap<RoleName, u64>>>,
+    pub(crate) kept_folders: Mutex<BTreeSet<String>>,
     pub(crate) impasses: Mutex<Vec<Impasse>>,
     pages: CachedPages,
 }
@@ -96,6 +97,7 @@ impl Admin {
             is_draining,
             front,
             folder_sizes,
+            kept_folders: Mutex::default(),
             impasses,
             pages,
         }
@@ -166,13 +168,14 @@ impl Admin {
         }
         let (disk_use, impasses) = (self.disk_use(), lock(&self.impasses).clone());
         let is_unconfirmed = !self.is_confirmed.load(Ordering::Acquire);
-        let cluster = self.cluster();
+        let (cluster, kept_folders) = (self.cluster(), lock(&self.kept_folders).clone());
         NodeStatus {
             configuration: cluster.version(),
             is_unconfirmed,
             version: self.version.into(),
             editions: NodeEditions { newest: Edition::NEWEST, in_force: Editions::in_force() },
             disk_use,
+            kept_folders,
             impasses,
             name: cluster.nodes()[self.index].name.clone(),
             cluster: cluster.id(),

@@ -1,5 +1,6 @@
 //! Deletes the folders of roles that have left a node. A folder that will not go never stops the node.
 
+use std::collections::BTreeSet;
 use std::io::ErrorKind;
 use std::path::{Path, PathBuf};
 use std::{fs, io};
@@ -8,7 +9,7 @@ use meridian_model::cluster::{NodeConfig, RoleName};
 use meridian_model::{Cluster, StoreKind};
 use meridian_storage::volume::{FileSystem, Volume};
 
-use super::disputes::is_disputed;
+use super::disputes::{LOST, is_disputed, keep_as_lost};
 use super::{NodeFolder, folder_name};
 
 /// A folder is given this extension before it is deleted, so that no role ever finds half of it. If an
@@ -25,7 +26,23 @@ impl NodeFolder {
         self.discard_as(role, &self.path.join(folder_name(role)))
     }
 
-    /// The same for what copies on S3 or in PostgreSQL have left here, which can all be fetched again.
+    /// Gives the folder a name under which only an operator deletes it.
+    pub(crate) fn set_aside(&self, role: RoleName) -> io::Result<()> {
+        let aside = keep_as_lost(&FileSystem, &self.path.join(folder_name(role)));
+        unless_gone(aside.map(|aside| {
+            let aside = aside.display();
+            tracing::warn!("{role} may hold what the log has lost, so it is kept as {aside}");
+        }))
+    }
+
+    /// The names of the folders that have been set aside.
+    pub(crate) fn kept_folders(&self) -> BTreeSet<String> {
+        let folders = self.folders_named_as_roles(&format!(".{LOST}")).into_iter();
+        let kept = folders.filter(|(_, path)| path.extension().is_some());
+        kept.filter_map(|(_, path)| Some(path.file_name()?.to_str()?.to_owned())).collect()
+    }
+
+    /// Discards what copies on S3 or in PostgreSQL have left here, which can all be fetched again.
     /// Every role that `node` does not have must have stopped. Returns those that had any.
     pub(crate) fn discard_spools(&self, node: &NodeConfig) -> Vec<RoleName> {
         let found = [SPOOL, LANDING].into_iter().flat_map(|extension| {

@@ -8,6 +8,9 @@ use std::path::{Path, PathBuf};
 
 use meridian_storage::volume::Volume;
 
+/// The extension of a folder that has been set aside. It is repeated until the name is unused.
+pub(super) const LOST: &str = "lost";
+
 /// An empty file. It is beside the folder, whose files are the store's.
 fn marker(role: &Path) -> PathBuf {
     role.with_extension("disputed")
@@ -30,12 +33,12 @@ pub(crate) fn note_dispute(volume: &dyn Volume, role: &Path, is_disputed: bool) 
     }
 }
 
-/// Gives the folder of a [lost set](super::stamps::LostSet) or a lost move a name that nothing deletes, and
+/// Gives the folder of a [lost set](super::stamps::LostSet) or of a replica a name that nothing deletes, and
 /// returns that.
 pub(crate) fn keep_as_lost(volume: &dyn Volume, role: &Path) -> io::Result<PathBuf> {
-    let mut unused = role.with_added_extension("lost");
+    let mut unused = role.with_added_extension(LOST);
     while unused.symlink_metadata().is_ok() {
-        unused.add_extension("lost");
+        unused.add_extension(LOST);
     }
     volume.rename(role, &unused)?;
     volume.sync_parent(role).map(|()| unused)

@@ -3,7 +3,7 @@
 pub(crate) mod last_status;
 pub(crate) mod usage;
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use meridian_api::trust::KeyringStatus;
 use meridian_model::cluster::Version;
@@ -48,6 +48,9 @@ pub struct NodeStatus {
     pub version: String,
     pub editions: NodeEditions,
     pub disk_use: Option<DiskUse>,
+    /// The names of the folders that it has set aside, which only an operator deletes.
+    #[serde(default)]
+    pub kept_folders: BTreeSet<String>,
     /// If it is its region's steward.
     pub impasses: Vec<Impasse>,
     #[serde(flatten)]
