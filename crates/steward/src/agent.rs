@@ -41,7 +41,6 @@ pub enum NodeMessage {
         boot: BootId,
         asked: Instant,
         version: Version,
-        #[serde(default)]
         attestation: Attestation,
     },
     Report {
@@ -212,7 +211,7 @@ impl Agent {
 
     fn list_impasses(&mut self, now: Instant) {
         let (heard, reasons) = &self.awaited;
-        // Release 0.2.0 decodes no other kind that has a reason of its own.
+        // Release 0.3.0 decodes no other kind that has a reason of its own.
         let own = reasons.iter().filter(|_| now - *heard < NEGLECT).cloned().map(Impasse::NoRoom);
         self.impasses = self.steward.impasses.iter().cloned().chain(own).collect();
     }

@@ -13,12 +13,9 @@ use serde::{Deserialize, Serialize};
 use crate::NodeReport;
 
 /// What a hub can say of its node's configuration.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
 pub enum Attestation {
-    /// It runs 0.2.0, which says nothing. Its version must do, or no upgrade could roll.
-    #[default]
-    Unstated,
     Unknown,
     /// It has every change that the log had made by this time.
     Through {
@@ -44,7 +41,7 @@ impl Attestation {
     }
 
     fn is_recent(self) -> bool {
-        matches!(self, Self::Unstated | Self::Through { is_registered: true, .. })
+        matches!(self, Self::Through { is_registered: true, .. })
     }
 }
 
@@ -64,17 +61,16 @@ impl Confirmation {
 
     /// Through which time this role may rely on the configuration. `None` if there is nothing to tell it.
     pub(crate) fn through(&self, cluster: &Cluster, role: Peer) -> Option<LogTime> {
-        // Deleting can wait for most hubs, and for their upgrade. A search cannot.
-        let most_hubs = (cluster.lanes().len() / 2 + 1, None);
-        let (hubs, unstated) = match role {
+        // Deleting can wait for most hubs. A search cannot.
+        let most_hubs = cluster.lanes().len() / 2 + 1;
+        let hubs = match role {
             Peer::Store { kind: StoreKind::Archive | StoreKind::Stream, .. } => most_hubs,
             // A lost change may have made its set, and the log have given the same number to another.
             Peer::Store { .. } if !cluster.set_of(role)?.is_founding() => most_hubs,
-            Peer::Gateway { .. } => (1, Some(LogTime::NEVER)),
+            Peer::Gateway { .. } => 1,
             _ => return None,
         };
         let mut times = Vec::from_iter(self.of(cluster, role.region()).filter_map(|it| match it {
-            Attestation::Unstated => unstated,
             Attestation::Unknown => None,
             Attestation::Through { time, .. } => Some(time),
         }));
