@@ -543,7 +543,22 @@ fn a_write_that_was_too_old_does_not_run_in_a_rebuilt_region() {
     }
 }
 
-/// One of them has the region's last snapshot, whose lost writes had crowded more names out.
+/// The writes that a rebuild would lose have crowded names out of the table.
+#[test]
+fn a_checkpoint_leaves_its_region_only_once_all_its_writes_are_folded() {
+    let mut leader = StripeHarness::elected();
+    let runs = leader.crowd(1..=120);
+    let checkpoint = leader.checkpoint_after(&runs[..100]);
+    assert_eq!(dedup_snapshot::last_batch(&checkpoint), Some(leader.log.length().batches));
+    for run in &runs[100..] {
+        assert_eq!(leader.log.take_folded_checkpoint(), None);
+        leader.log.on_placed(run);
+    }
+    assert_eq!(leader.log.take_folded_checkpoint(), Some(checkpoint));
+    assert_eq!(leader.log.take_folded_checkpoint(), None);
+}
+
+/// One of them has a checkpoint that came with a rebase, whose lost writes had crowded more names out.
 // Known issue: rebuilt-region-runs-a-too-old-write.
 #[test]
 #[should_panic(expected = "it ran under the next leader")]

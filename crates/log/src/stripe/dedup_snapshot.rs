@@ -7,7 +7,8 @@
 //!
 //! Its table also has the writes that were not yet folded. While those are the holder's too, **it goes on
 //! from that very table,** and so forgets the names that the region did. Undoing and replaying them would
-//! forget others, and a write that was told `too_old` could run.
+//! forget others, and a write that was told `too_old` could run. So a region sends a snapshot only once those
+//! writes are folded, and a holder keeps it only if it has them. One that comes with a rebase cannot wait.
 
 use std::cmp::min_by_key;
 
@@ -27,6 +28,12 @@ pub fn reach(snapshot: &[u8]) -> Option<BatchNumber> {
         return Some(BatchNumber::ZERO);
     }
     Some(codec::decode_prefix::<StripeLength>(snapshot).ok()?.batches)
+}
+
+/// The last batch whose writes are in the snapshot's table; `None` if it is malformed.
+pub fn last_batch(snapshot: &[u8]) -> Option<BatchNumber> {
+    let (_, length) = codec::decode_prefix::<(StripeLength, StripeLength)>(snapshot).ok()?;
+    Some(length.batches)
 }
 
 /// Extends the snapshot to cover the batches through `through`, which must be folded, with the

@@ -92,8 +92,9 @@ impl StripeReplica {
             && self.transition.end_before(log).map_or(is_rebuilt, starts_epoch)
     }
 
-    /// The leader leaves its checkpoint with every replica in the other regions.
-    pub(super) fn send_dedup_snapshot(&self, snapshot: &Bytes, effects: &mut Vec<Effect>) {
+    /// The leader leaves its checkpoint with every replica in the other regions, once it is folded.
+    pub(super) fn send_dedup_snapshot(&mut self, effects: &mut Vec<Effect>) {
+        let Some(snapshot) = self.batches.log.take_folded_checkpoint() else { return };
         if self.batches.log.group.leading().is_some() && snapshot.len() <= DEDUP_SNAPSHOT_BYTES {
             let log = self.batches.origin(self.me.region());
             for peer in self.remote_replicas().filter(|peer| self.may_talk_to(*peer)) {
@@ -105,7 +106,9 @@ impl StripeReplica {
     pub(super) fn on_dedup_snapshot(&mut self, now: Instant, log: Origin, snapshot: Bytes) {
         let Some(reach) = dedup_snapshot::reach(&snapshot) else { return };
         if let Some(Some(mirror)) = self.batches.mirrors.get_mut(log.region.index()) {
-            if Some(reach) > dedup_snapshot::reach(&snapshot_in(&mirror.tape)) {
+            if Some(reach) > dedup_snapshot::reach(&snapshot_in(&mirror.tape))
+                && dedup_snapshot::last_batch(&snapshot) <= Some(mirror.tape.head().into())
+            {
                 mirror.tape.set_checkpoint(reach.into(), snapshot, &mut self.disk);
             }
         } else if let Some(epoch_end) = self.unfetched() {

@@ -5,7 +5,6 @@
 
 use std::collections::{BTreeMap, VecDeque};
 
-use bytes::Bytes;
 use meridian_model::{BatchNumber, FoldNumber, Instant, LogHistory, Region, codec};
 use meridian_protocol::records::{self, BatchRun, CommitBatch, Watermark};
 use meridian_protocol::{DiskPressure, Effect, Message, SendTo};
@@ -196,8 +195,9 @@ impl StripeReplica {
             && let Some(saved) = self.batches.log.continue_checkpoint(step, &mut self.disk)
             && let Some(point) = saving.take()
         {
-            self.on_checkpoint(now, point, &saved, effects);
+            self.on_checkpoint(now, point, saved.len(), effects);
         }
+        self.send_dedup_snapshot(effects);
         let is_building = self.advance_dedup_snapshots();
         if let Some(point) = self.trim_points.trimming.take_if(|_| !is_building) {
             self.trim(point);
@@ -209,15 +209,14 @@ impl StripeReplica {
         &mut self,
         now: Instant,
         point: TrimPoint,
-        dedup_snapshot: &Bytes,
+        checkpoint_bytes: usize,
         effects: &mut Vec<Effect>,
     ) {
         self.drop_old_runs();
         self.feed.is_pressed = self.low_on_disk || self.log_bytes() > self.budget.retain_bytes;
         self.trim_points.add(point, &mut self.commit_batches.tape, &mut self.disk);
-        self.checkpoint_bytes = dedup_snapshot.len();
+        self.checkpoint_bytes = checkpoint_bytes;
         self.ask_for_saves(effects);
-        self.send_dedup_snapshot(dedup_snapshot, effects);
         self.fetch_positions(effects);
         let saved =
             Watermark { fold: self.commit_batches.tape.synced().into(), ..Watermark::default() };
