@@ -5,6 +5,10 @@
 //! That reader's transaction, the next *link*, has them as conditions, and follows it into the log.
 //! So a wrong value costs an attempt, and the certifier needs to know nothing of chains.
 //!
+//! **Values are shown before they commit only if their transaction has itself assumed a pending one.**
+//! The first link has not, and its caller may never have asked for chains. So the next reader waits for
+//! its verdict.
+//!
 //! A chain that begins with a turn keeps it for up to [`VISIT`] while others are queued, and each link
 //! says in its claim whether more follow. One that begins with no turn stops as soon as anybody
 //! queues. While the region has neither a chain nor a place in the queue, one reader at a time goes
@@ -51,6 +55,8 @@ struct Links {
     /// What they leave in the entity's attributes, where that is known.
     pending: BTreeMap<Name, Option<Value>>,
     undecided: Vec<Caller>,
+    /// The first link, until it has committed. Nothing is handed on meanwhile.
+    private: Option<Caller>,
 }
 
 impl Links {
@@ -98,7 +104,9 @@ impl Links {
     fn may_go_on(&self, now: Instant, is_wanted: bool) -> bool {
         let is_recent = now + GRACE < self.extended + NEXT_LINK_WITHIN;
         match self.turn {
-            Some(_) => is_recent,
+            // Its verdict may have been lost.
+            _ if self.private.is_some() && now >= self.began + LONGEST_READ_WAIT => false,
+            Some(_) => is_recent || self.private.is_some(),
             None => !is_wanted && (is_recent || !self.undecided.is_empty()),
         }
     }
@@ -156,7 +164,8 @@ impl Chain {
             if !is_first || !read.is_some_and(|read| queue.expects_to_commit(read, turn)) {
                 return false;
             }
-            self.links = Some(Links { turn, began: now, ..Links::default() });
+            self.links =
+                Some(Links { turn, began: now, private: Some(caller), ..Links::default() });
         }
         let links = self.links.as_mut().expect("it follows some, or has begun them");
         links.apply(&field.entity, transaction);
@@ -179,11 +188,21 @@ impl Chain {
     }
 
     /// A link that fails takes its successors with it, and so does anybody else's commit.
-    pub(super) fn on_verdict(&mut self, local_caller: Option<Caller>, is_committed: bool) {
+    pub(super) fn on_verdict(
+        &mut self,
+        now: Instant,
+        local_caller: Option<Caller>,
+        is_committed: bool,
+    ) {
         self.links.take_if(|Links { undecided, .. }| {
             let is_link = undecided.extract_if(.., |it| Some(*it) == local_caller).count() > 0;
             is_link != is_committed
         });
+        if let Some(links) = &mut self.links
+            && links.private.take_if(|it| Some(*it) == local_caller).is_some()
+        {
+            (links.began, links.extended) = (now, now);
+        }
     }
 
     /// Lets the next reader go if it may, and ends the waits that are over. Returns when to do so again.
@@ -200,7 +219,7 @@ impl Chain {
         let needs_place = links.is_none() && !queue.has_place_after(now, self.spent_turn);
         let next = match links {
             _ if self.awaited_until.is_some() => None,
-            Some(_) => self.readers.pop_front(),
+            Some(links) => self.readers.pop_front_if(|_| links.private.is_none()),
             // The newest has the most time to wait for a turn.
             None => self.readers.pop_back_if(|_| needs_place),
         };

@@ -175,6 +175,7 @@ impl TurnScheduler {
                 if let Some(chain) = self.chains.get_mut(&claim.wait_queue) {
                     let caller = (verdict.caller.gateway, verdict.caller.correlation_id);
                     chain.on_verdict(
+                        now,
                         (verdict.origin == self.region).then_some(caller),
                         is_committed,
                     );

@@ -91,3 +91,16 @@ fn readers_of_a_field_that_nobody_writes_wait_for_one_caller_at_most() {
     regions.wait(30);
     assert_eq!(regions.signals.iter().filter(|it| it.1 == nothing).count(), 3);
 }
+
+#[test]
+fn the_values_of_a_caller_who_never_asked_for_a_chain_are_not_shown_if_it_fails() {
+    let mut regions = TurnsHarness::with_readers([5]);
+    let (claim, position) = (regions.enter(2), regions.head);
+    let reads = vec![Read { entity: HOT.into(), attributes: Selection::only(["slot"]), position }];
+    let conditions = vec![Condition::Test(slot(HOT), Test::Absent)];
+    let seen = PreRead { position, inputs: vec![Some("slot/2".into())], overtaken: None };
+    regions.propose(2, Transaction { reads, conditions, ..set_slot(HOT) }, claim, Some(seen));
+    assert_eq!(regions.released(), [1]);
+    regions.wait(700);
+    assert_eq!(regions.signals, [(5, TurnSignal::Pending(Vec::new()))]);
+}
