@@ -44,6 +44,7 @@ pub(crate) enum Cause {
     SlowDisks,
     Unconfirmed,
     Relayed,
+    LaggingHub,
     Backlog,
     Held,
     Recovering,
@@ -379,6 +380,12 @@ impl Cause {
                 "Other machines relay its messages, so calls are answered. Repair the network.",
                 "a-link-between-regions-is-broken",
             ),
+            Self::LaggingHub => remedy(
+                "A hub is behind the others of {region}, on {who}",
+                "The region goes on without it. Take no other hub down meanwhile. If the gap grows, \
+                 look at that node's CPU and disk.",
+                "a-node-is-slow-or-stuck",
+            ),
             Self::Backlog => remedy(
                 "{region} is catching up",
                 "Wait: it takes transactions again once its backlog has been merged.",
@@ -474,6 +481,7 @@ mod tests {
             Uncompared,
             AllHeld,
             SlowDisks,
+            LaggingHub,
             UnreadableFile,
         ]) {
             assert!(anchors.iter().any(|it| it == cause.remedy().anchor), "{cause:?}");

@@ -14,7 +14,7 @@ use meridian_admin::console::{ConsoleNode, OVERVIEW_PATH};
 use meridian_admin::{ClusterStatus, http};
 use meridian_model::cluster::{ClusterFile, NodeConfig, RoleName};
 use meridian_model::{
-    Cluster, ClusterId, EntryCounts, Epoch, FoldNumber, Index, Peer, Position, StoreKind,
+    Cluster, ClusterId, EntryCounts, Epoch, FoldNumber, Index, Lane, Peer, Position, Region, StoreKind,
 };
 use meridian_protocol::records::Watermark;
 use meridian_protocol::status::*;
@@ -306,6 +306,24 @@ async fn a_store_that_stands_still_a_little_behind_the_log_is_a_problem() {
     });
     let found = found.await;
     assert!(found.contains("is behind the log, and has stayed at 7"), "{found}");
+}
+
+#[tokio::test]
+async fn a_hub_that_lags_is_a_problem_of_its_own_and_its_backlog_is_not_its_regions() {
+    let fake = FakeCluster::altered(&[], 1, |node| {
+        let lags = node.roles[0].peer == Peer::Hub { region: Region(0), lane: Lane(2) };
+        if let Some(Status::Hub(hub)) = &mut node.roles[0].status
+            && lags
+        {
+            (hub.health, hub.backlog) = (RegionHealth::Behind, 40_000_000);
+            hub.certified = Watermark::default();
+        }
+    });
+    let overview = fake.await.overview().await;
+    let east = &overview["regions"][0];
+    assert_eq!((&east["health"], &east["backlog"]), (&json!("open"), &json!(0)));
+    let findings = overview["findings"].to_string();
+    assert!(findings.contains("A hub is behind") && !findings.contains("east is catching up"));
 }
 
 /// The advice after a restart, if this many replicas of each stripe lack records that were copied.

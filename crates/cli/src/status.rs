@@ -95,7 +95,7 @@ fn paragraph(Finding { headline, advice, runbook, details, count, .. }: &Finding
 fn summarize(status: &ClusterStatus, region: Region) -> RegionSummary<'_> {
     let cluster = &status.cluster;
     let here = || status.roles().filter(move |(peer, _)| peer.region() == region);
-    let hubs = || status.hubs(region);
+    let hub = status.foremost_hub(region);
     let leader = |replica| status.leader_beside(replica).map(|leader| status.host_name(leader));
     let lag = |wanted| {
         let copies = here().filter(|(peer, _)| cluster.serving(wanted).has(*peer));
@@ -109,9 +109,9 @@ fn summarize(status: &ClusterStatus, region: Region) -> RegionSummary<'_> {
     RegionSummary {
         name: cluster.region_name(region),
         http: cluster.url(&cluster.nodes()[gateway.expect("every region has one")]),
-        health: hubs().map(|hub| hub.health).min(),
-        position: hubs().map(|hub| hub.certified.position).max(),
-        backlog: hubs().map(|hub| hub.backlog).max(),
+        health: hub.map(|hub| hub.health),
+        position: hub.map(|hub| hub.certified.position),
+        backlog: hub.map(|hub| hub.backlog),
         sequencer_leader: leader(Peer::Hub { region, lane }),
         stripe_leaders: cluster.stripes().map(stripe_leader).collect(),
         lag: StoreKind::ALL.map(lag).into(),

@@ -130,13 +130,14 @@ impl<'a> OverviewInputs<'a, '_> {
             GatewayUrl { name: &node.name, url: cluster.url(node) }
         };
         let answering = gateways().filter(|node| status.nodes[*node].is_ok());
-        let position = status.hubs(region).map(|hub| hub.certified.position).max();
+        let hub = status.foremost_hub(region);
+        let position = hub.map(|hub| hub.certified.position);
         RegionOverview {
             name,
-            health: status.hubs(region).map(|hub| hub.health).min(),
+            health: hub.map(|hub| hub.health),
             position,
             behind: position.map(|position| status.entries_after(position)),
-            backlog: status.hubs(region).map(|hub| hub.backlog).max(),
+            backlog: hub.map(|hub| hub.backlog),
             stages: self.stages(region),
             nodes: nodes.iter().map(|node| self.node(*node)).collect(),
             gateways: answering.take(LISTED_GATEWAYS).map(link).collect(),
