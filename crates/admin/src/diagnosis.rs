@@ -28,6 +28,7 @@ pub(crate) enum Cause {
     Superseded,
     Restored,
     Uncompared,
+    SlowSyncs,
     CutOff,
     Isolated,
     Silent,
@@ -343,6 +344,12 @@ impl Cause {
                 "Calls that need its newer positions fail in every region. Run `meridian heal`.",
                 "a-store-is-behind",
             ),
+            Self::SlowSyncs => remedy(
+                "The disk is slow or hangs on {who}",
+                "Calls wait while two replicas of a group have such disks. Stop whatever else writes \
+                 there, or replace the machine.",
+                "a-node-is-slow-or-stuck",
+            ),
             Self::SlowDisks => remedy(
                 "{region}'s disks are slow, or the links between its hubs",
                 "Its transactions wait for them. `meridian_log_sync_seconds` shows which disks.",
@@ -481,6 +488,7 @@ mod tests {
             Uncompared,
             AllHeld,
             SlowDisks,
+            SlowSyncs,
             LaggingHub,
             UnreadableFile,
         ]) {

@@ -190,6 +190,7 @@ fn status(cluster: &Cluster, index: usize, count: u64) -> NodeStatus {
         config_hash: cluster.config_hash(),
         usage: Default::default(),
         disk: DiskStatus { bytes: 1, free_bytes: 1, level: SpaceLevel::Normal },
+        slow_sync: None,
         secrets: None,
         roles: vec![RoleStatus { peer, status: Some(status), is_damaged: false }],
         tallies: Some(ConsoleCounters {

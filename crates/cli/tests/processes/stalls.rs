@@ -27,6 +27,9 @@ async fn an_idle_region_that_could_decide_nothing_is_not_called_healthy() {
     let named = undecided();
     assert!(expected.iter().all(|headline| named.contains(headline)), "{named:?}");
 
+    let findings = demo.command("status")["findings"].to_string();
+    assert!(findings.contains("The disk is slow or hangs on every node of west"), "{findings}");
+
     let mut scrapes = String::new();
     for node in demo.cluster.nodes().iter().filter(|node| node.region == "west") {
         let (_, text) = http::request(&node.api, "/metrics", None, TIMEOUT).await.unwrap();

@@ -182,6 +182,10 @@ impl Admin {
             config_hash: cluster.config_hash(),
             usage: Usage::own(),
             disk: self.space.status(),
+            slow_sync: cluster
+                .hosted_by(self.index)
+                .filter_map(|it| self.metrics.slow_sync(it))
+                .max(),
             secrets: self.transport.local.keyring.as_ref().map(|keyring| keyring.status()),
             roles: self.roles().await,
             tallies: None,

@@ -4,12 +4,13 @@
 mod calls;
 mod gauges;
 
+use std::sync::Arc;
 use std::time::{Duration, UNIX_EPOCH};
 
 use meridian_model::Peer;
 use meridian_protocol::hop::Hop;
 use meridian_protocol::status::Status;
-use meridian_storage::log::DiskMetrics;
+use meridian_storage::log::{DiskMetrics, SlowSyncs};
 use prometheus_client::metrics::counter::{ConstCounter, Counter};
 use prometheus_client::metrics::family::Family;
 use prometheus_client::metrics::gauge::ConstGauge;
@@ -34,6 +35,7 @@ pub(crate) struct Metrics {
     hops: [DurationHistogram; Hop::ALL.len()],
     loop_seconds: Durations,
     sync_seconds: Durations,
+    slow_syncs: Family<Labels, Arc<SlowSyncs>>,
     new_file_seconds: Durations,
     written_bytes: Counters,
     damaged_disks: Counters,
@@ -75,6 +77,7 @@ impl Default for Metrics {
             loop_seconds: Durations::new_with_constructor(durations),
             sync_seconds: Durations::new_with_constructor(durations),
             new_file_seconds: Durations::new_with_constructor(durations),
+            slow_syncs: Family::default(),
             written_bytes: Family::default(),
             damaged_disks: Family::default(),
         }
@@ -97,7 +100,13 @@ impl Metrics {
             sync_seconds: self.sync_seconds.get_or_create_owned(&labels(role)),
             new_file_seconds: self.new_file_seconds.get_or_create_owned(&labels(role)),
             written_bytes: self.written_bytes.get_or_create_owned(&labels(role)),
+            slow_syncs: self.slow_syncs.get_or_create_owned(&labels(role)),
         })
+    }
+
+    /// See [`SlowSyncs::longest`].
+    pub(crate) fn slow_sync(&self, role: Peer) -> Option<Duration> {
+        self.slow_syncs.get(&labels(role))?.longest(std::time::Instant::now())
     }
 
     pub(crate) fn counters(&self) -> ConsoleCounters {

@@ -4,6 +4,7 @@ pub(crate) mod last_status;
 pub(crate) mod usage;
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
 
 use meridian_api::trust::KeyringStatus;
 use meridian_model::cluster::Version;
@@ -56,6 +57,9 @@ pub struct NodeStatus {
     #[serde(flatten)]
     pub usage: Usage,
     pub disk: DiskStatus,
+    /// The longest that a sync of its logs has taken, while they stay slow.
+    #[serde(default)]
+    pub slow_sync: Option<Duration>,
     /// In a secured cluster.
     pub secrets: Option<KeyringStatus>,
     pub roles: Vec<RoleStatus>,
