@@ -22,6 +22,7 @@ pub(crate) enum Cause {
     Destroyed,
     Damaged,
     Forked,
+    Stranded,
     OldCopies,
     MostlyEmpty,
     ShortOfQuorum,
@@ -86,6 +87,7 @@ pub fn diagnose(cluster: &Cluster, symptoms: Vec<Symptom>) -> Vec<Finding> {
         cause.root_causes().iter().any(has)
             || cause.root_causes().contains(&Cause::CutOff) && has(&Cause::Isolated)
             || cause.follows_from_a_fork() && has(&Cause::Diverged)
+            || cause.follows_from_a_stranded_replica() && has(&Cause::Stranded)
             || cause == Cause::NoDonor && groups.contains_key(&(Cause::NoCopyLeft, None))
     };
     let roots = groups.iter().filter(|((cause, region), _)| !is_explained(*cause, *region));
@@ -99,6 +101,10 @@ fn finding(
     symptoms: &[Symptom],
 ) -> Finding {
     let in_region = region.map_or(0, |region| cluster.nodes_in(region).count());
+    // The only region's own `vouch` recalls the replica.
+    let others = cluster.regions().filter(|it| Some(*it) != region || cluster.regions().len() == 1);
+    let vouches =
+        Vec::from_iter(others.map(|it| format!("`meridian vouch {}`", cluster.region_name(it))));
     let region = region.map_or("", |region| cluster.region_name(region));
     let nodes: BTreeSet<usize> = symptoms.iter().filter_map(|symptom| symptom.node).collect();
     let who = match nodes.first() {
@@ -107,7 +113,11 @@ fn finding(
         _ => format!("{} nodes of {region}", nodes.len()),
     };
     let Remedy { headline, advice, anchor } = cause.remedy();
-    let fill = |text: &str| text.replace("{who}", &who).replace("{region}", region);
+    let fill = |text: &str| {
+        text.replace("{who}", &who)
+            .replace("{region}", region)
+            .replace("{vouch_for_the_others}", &vouches.join(" and "))
+    };
     Finding {
         headline: fill(headline),
         advice: fill(advice),
@@ -201,6 +211,7 @@ impl Cause {
             self,
             Self::Destroyed
                 | Self::Forked
+                | Self::Stranded
                 | Self::OldCopies
                 | Self::MostlyEmpty
                 | Self::ShortOfQuorum
@@ -208,6 +219,12 @@ impl Cause {
                 | Self::UndecidedTransactions
                 | Self::UndecidedWrites
         )
+    }
+
+    /// The advice for these would have an operator rebuild the region, vouch for it too soon, or wait.
+    fn follows_from_a_stranded_replica(self) -> bool {
+        [Self::OldCopies, Self::ShortOfQuorum, Self::Uncompared, Self::CutOff].contains(&self)
+            || self.root_causes().contains(&Self::MostlyEmpty)
     }
 
     fn remedy(self) -> Remedy {
@@ -257,6 +274,14 @@ impl Cause {
                  meanwhile are lost.",
                 "a-disk-is-damaged-lost-or-restored-from-a-backup",
             ),
+            Self::Stranded => remedy(
+                "A group in {region} has lost a disk while one of its replicas was moving",
+                "Keep that replica's old node running: it gets the role back once the log goes on. \
+                 If the log has stopped, as after a blackout, and no disk has been put back to an \
+                 earlier state, run {vouch_for_the_others}. Once the replica is back, run `meridian \
+                 vouch {region}`.",
+                "a-group-has-no-leader",
+            ),
             Self::OldCopies => remedy(
                 "Old disks on {who}",
                 "If a whole group stays so, its disks are old copies: stop {region}, empty its \
@@ -272,7 +297,7 @@ impl Cause {
                 "a-group-has-no-leader",
             ),
             Self::ShortOfQuorum => remedy(
-                "Waiting for a missing replica or for your word, after a restart of {who}",
+                "Waiting for a missing replica or for your word, on {who}",
                 "A disk that has restarted may be an old copy, so it counts only beside both other \
                  replicas of its group. Start the missing one from its newest disk. Or stop any \
                  node of {region} that may have been put back to an earlier state, and any machine \
@@ -488,6 +513,7 @@ mod tests {
             Uncompared,
             AllHeld,
             SlowDisks,
+            Stranded,
             SlowSyncs,
             LaggingHub,
             UnreadableFile,

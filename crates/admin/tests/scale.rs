@@ -12,9 +12,10 @@ use axum::{Json, Router};
 use futures_util::future::join_all;
 use meridian_admin::console::{ConsoleNode, OVERVIEW_PATH};
 use meridian_admin::{ClusterStatus, http};
-use meridian_model::cluster::{ClusterFile, NodeConfig, RoleName};
+use meridian_model::cluster::{Change, ClusterFile, NodeConfig, RoleName};
 use meridian_model::{
-    Cluster, ClusterId, EntryCounts, Epoch, FoldNumber, Index, Lane, Peer, Position, Region, StoreKind,
+    Cluster, ClusterId, EntryCounts, Epoch, FoldNumber, Index, Lane, Peer, Position, Region,
+    StoreKind, Stripe,
 };
 use meridian_protocol::records::Watermark;
 use meridian_protocol::status::*;
@@ -375,6 +376,52 @@ async fn nobody_is_told_to_wait_for_a_group_whose_disks_are_mostly_empty() {
     assert_eq!(names(advice_with_empty_disks::<1>().await), [true, false]);
     assert_eq!(names(advice_with_empty_disks::<2>().await), [false, true]);
     assert_eq!(names(advice_with_empty_disks::<3>().await), [false, true]);
+}
+
+#[tokio::test]
+async fn a_group_whose_moving_replica_can_be_given_back_is_no_reason_to_rebuild() {
+    let fake = FakeCluster::altered(&[], 1, |node| {
+        let peer = node.roles[0].peer;
+        if let Some(Status::Stripe(StripeStatus { group, .. })) = &mut node.roles[0].status
+            && peer.region() == Region(0)
+        {
+            let is_intact = peer.lane() == Some(Lane(2));
+            let state = if is_intact { ReplicaState::Unregistered } else { ReplicaState::Empty };
+            (group.replica_state, group.leader, group.outrun) = (state, None, is_intact);
+        }
+    });
+    let mut found = ClusterStatus::take(&fake.await.cluster).await;
+    let role = Peer::Stripe { region: Region(0), stripe: Stripe(0), lane: Lane(0) };
+    let mut moving = Cluster::clone(&found.cluster);
+    let (from, to) =
+        (moving.host(role).unwrap(), moving.host(moving.gateways(Region(0))[0]).unwrap());
+    moving.apply(&Change::Queue { role, to, is_repair: false }).unwrap();
+    (0..3).for_each(|_| moving.apply(&Change::Advance(role)).unwrap());
+    let moved = found.nodes[from].as_mut().unwrap().roles.remove(0);
+    found.nodes[to].as_mut().unwrap().roles.push(moved);
+    found.cluster = Arc::new(moving);
+    let findings = meridian_admin::diagnose(&found.cluster, found.symptoms());
+    assert!(findings[0].advice.contains("`meridian vouch central` and `meridian vouch west`"));
+    assert!(findings.iter().all(|it| !it.advice.contains("rebuild")), "{findings:?}");
+}
+
+#[tokio::test]
+async fn a_group_that_is_short_of_a_quorum_has_its_suspended_and_its_empty_member_named() {
+    let fake = FakeCluster::altered(&[], 1, |node| {
+        let peer = node.roles[0].peer;
+        if let Some(Status::Stripe(StripeStatus { group, .. })) = &mut node.roles[0].status {
+            match peer.lane() {
+                Some(Lane(0)) => group.suspended = Some(peer.in_lane(Lane(1))),
+                Some(Lane(2)) => group.replica_state = ReplicaState::Empty,
+                _ => {}
+            }
+        }
+    });
+    let problems = ClusterStatus::take(&fake.await.cluster).await.problems();
+    assert!(
+        problems[0].contains("was presumed dead") && problems[0].ends_with("is empty"),
+        "{problems:?}"
+    );
 }
 
 /// The headlines and details, if the index's copies in the first so many regions find no donor, and
