@@ -34,6 +34,7 @@ Triples are east / central / west, in ms. The least that physics allows a commit
 - [stamps](stamps.md): an id says where and when it was born, so a table may forget and nothing runs twice.
 - [position-gaps](position-gaps.md): each timeline starts past any position that a lost branch can have used.
 - [missed-boots](missed-boots.md): a disk that missed a boot has no vote, and an empty one proves nothing.
+- [clones-and-suspensions](clones-and-suspensions.md): why a clone beside a disk that is put back in place is a limit, and not a bug.
 - [program-order](program-order.md): a function sees its own writes, and adds are chained, not summed.
 - [search-terms](search-terms.md): equal numbers, and words in any script.
 - [readiness](readiness.md): ready means refilled.

@@ -102,3 +102,16 @@ It did not beat its absence, and is not in the product. These are for the hundre
 | kills and vanishing 3 | 99.8% | 1.17 | 177 | 33.0% | 62/59/103 | 10.58 | 175 |
 
 The runs with faults have no control, so they do not show that p99 and cores stay within 5%.
+
+## Only those who ask are shown before they commit
+
+At first any transaction on a hot attribute could begin a chain, so its values were shown even if it then failed. Its caller may never have asked for chains, and may have relied on a condition to keep a value from ever being seen.
+
+| option | |
+|---|---|
+| A new field by which a transaction consents. | It costs no time. But every library and the logged claim would change, and released clients would lose their chains. |
+| Have the gateway remember who made a pipelined read. | A transaction may go to any gateway, and nothing in it names its read. |
+| **A transaction that assumes a pending value has consented. Any other's values wait for its verdict.** | Chosen. It is a few lines at the hub, and changes no format. |
+
+Each chain begins one verdict later. The turn's 150 ms are counted from that verdict, so a chain has as many links as before.
+The simulator's storms still meet their limits, of 93% within a second and 60 commits a second on the busiest container while one caller in twenty vanishes.

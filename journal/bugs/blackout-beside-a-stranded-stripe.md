@@ -9,9 +9,18 @@ One replica of a stripe is joining on a new node, and another's disk is lost. Th
 ## Cause
 This is read from the seed's last statuses.
 After a blackout the merger needs that region's hubs, which take no fold until the stripe has a quorum. That needs the old holder back, and a steward can ask for that only through the log.
-`vouch` recalls such a replica, but only while every hub of most regions is `starting`: see `is_blacked_out` in `crates/steward/src/recall.rs`. Here one hub in each of two regions was `behind`.
+`vouch` recalled such a replica, but only while every hub of most regions was `starting`. Here one hub in each of two regions was `behind`.
 
-## Not fixed
-No fix was built. A recall is unsafe if any leader has outlived the blackout, so that rule cannot simply be relaxed.
+## Fix
+The wrong guess was that the merger *needs* that region. It needs every region only while no hub is known to have an intact disk. Once the other two regions have been vouched for they are a quorum, the log goes on, and the steward gives the replica back as it would with no blackout.
+An independent check found that on real processes, in 3 of 3 runs. It also found that `status` first said to rebuild the region, which would have given up its unmerged acks for nothing.
 
-Later changes redrew the seed, which now passes and shows nothing. Three stories did not reproduce it, on six seeds each: the disk lost a second before the blackout; the same with a hub of another region down; and with two hubs restarted early. None trimmed the log. So it has no test.
+- `status` has a finding of its own for such a group. It names the other regions to vouch for, and hides the findings that would advise a rebuild.
+- The recall after a blackout is deleted, with its guess that no leader had outlived the blackout. Only a hub of the only region is still recalled. A stripe there needs no recall either: `vouch` lets its hubs go on.
+
+## Test
+Two stories in [`blackouts.rs`](../../testing/sim/src/changes/blackouts.rs), for three regions and for one, each with a hub and a stripe on twelve seeds. Half of them trim the log first. They replace the story that demanded a recall.
+The seed itself has been redrawn, and its hubs that were `behind` were not reproduced. `a_group_whose_moving_replica_can_be_given_back_is_no_reason_to_rebuild`, in `crates/admin/tests/scale.rs`, checks the advice.
+
+## Cost
+The operator runs three commands, and not one. If a second region is also away, the log waits for it.

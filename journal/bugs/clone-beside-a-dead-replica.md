@@ -34,7 +34,7 @@ If C comes back, it and B take the clone in with no sponsor, and A can still spo
 Nor can A tell the end from a restart of B's process. So only giving up one of those two would close it.
 
 It takes more than before: B's files must be put back in place, with no reboot, while both the clone and C are out of reach.
-`an_original_sponsors_nobody_once_the_third_has_returned_to_its_clone` shows it, and is expected to fail.
+`an_original_sponsors_nobody_once_the_third_has_returned_to_its_clone` shows it, and is expected to fail. It is now [a limit of the fault model](../clones-and-suspensions.md).
 
 On real processes, with one region, both trucks committed. With three regions, the first commit stood in both of two runs, and the original's region acked nothing more.
 The merger of several regions has no sponsors, and its folds name blocks by fingerprint. So there only `regional` acks are at risk: those that the clone never shipped, and those that the original gives while it hears no other region.
@@ -57,7 +57,7 @@ These were worked through, and not built. Dropping sponsors would close it, at t
 A reader who had not written that argument checked it against the code.
 
 - **It holds for rules among the replicas.** It also covers any evidence that A could keep of how B's last process ended, such as a closed connection or a goodbye. B can stop in A's hearing, run once more unheard, and be put back to that stop.
-- **It does not show that no fix exists.** Promise 19 asks for the first run, in which all three are back, but not for the second, in which one member is lost and another restarts. Only [the fault model](../../docs/operations/fault-model.md#what-it-waits-for) offers that. So this is a price that was chosen, and stays a known issue.
+- **It does not show that no fix exists.** Promise 19 asks for the first run, in which all three are back, but not for the second, in which one member is lost and another restarts. Only [the fault model](../../docs/operations/fault-model.md#what-it-waits-for) offers that. So this is a price that was chosen. Promise 19 has since come to ask for the second run too.
 - **The third attempt is rejected only in its weaker form.** A note could be *required*: B's host counts its starts in memory that outlives a process, such as `/dev/shm`, and in the folder, and claims a sponsor only if the two agree. No snapshot of a disk takes that memory back, and a lost note only costs the sponsor.
 
 That was not built. Where such memory ends with the process, as in a new container or pod, every restart beside a dead member would wait for `vouch`. For those clusters it is the same as dropping sponsors.

@@ -36,3 +36,9 @@ It still requires that nothing folded is lost and that no other holder ever writ
 After a power cut, while a hub or stripe replica elsewhere is down, a region's `regional` acks wait for its first new records to be folded, and so for any backlog. If it is cut off in that moment it waits on, and `status` names `meridian vouch`.
 One record is hashed for each `Records` message, and one block of each region for each fold that a hub takes; the time was not measured. A fold and a verdict batch are about 30 bytes longer.
 New versions of the `peer`, `records` and `checkpoints` formats.
+
+## Can it fork the global log?
+
+The runbook went on saying so after this fix, while the fault model said that it is survived. The fault model is right. The stories above cover a dead node that alone has the end of the *region's* log.
+`an_undeclared_restore_beside_a_dead_node_that_has_the_last_folds_forks_nothing` covers the end of the *global* log. The last folds rest on the restored region and on two hubs of another, of which one is dead and one cut off.
+Nothing is decided until one of those is back, since a region with no registered hub counts only beside a majority of every other.
