@@ -86,7 +86,7 @@ def test_a_clean_stop_saves_every_write_and_duckdb_reads_each_once(tmp_path: Pat
             settled(client, lambda n=amount: client.write(update("invoice").set(amount=n)))
             stop(node)
             orphan = next(copy.glob("objects/**/*.parquet"))
-            shutil.copy(orphan, orphan.with_name("orphan.parquet"))
+            shutil.copy(orphan, orphan.with_name("0-0.parquet"))
             rows = documented_view(copy).execute(
                 "SELECT position, epoch_us(time), origin, id.client FROM writes ORDER BY position"
             )
