@@ -60,12 +60,12 @@ def test_an_old_backup_is_not_extended_and_restores_only_with_vouch(
     assert meridian(*restore, "--vouch")["restored_through"] == last
 
 
-def pass_off_as_edition_1(file, stack):
+def pass_off_as_edition_1(file: Path, stack: ExitStack) -> Path:
     """Returns a cluster file by which its one node says that it writes edition 1, as 0.2.0 does."""
     api = tomllib.loads(file.read_text())["nodes"][0]["api"]
 
     class Front(BaseHTTPRequestHandler):
-        def do_GET(self):
+        def do_GET(self) -> None:
             answer = httpx.get(f"http://{api}{self.path}", trust_env=False).json()
             if self.path == "/admin/status":
                 answer["editions"] = {"newest": 1, "required": 1, "written": 1}
