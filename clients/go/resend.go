@@ -73,6 +73,8 @@ type delivery struct {
 	hasSkipped bool
 	refusals   uint
 	restamps   int
+	// refusal is the latest, which names a cause. So it is reported even if a later send is lost.
+	refusal string
 	// These three are set by a send that is not answered. The last ends the loop.
 	why        string
 	retryAfter time.Duration
@@ -89,7 +91,7 @@ func (c *call) deliver(ctx context.Context) *Error {
 	var wait time.Duration
 	for failures := 0; !c.isAnswered && d.final == nil; failures++ {
 		if time.Until(d.deadline) <= wait || !sleep(ctx, wait) {
-			return &Error{Code: ErrRefused, Message: d.why, cause: cmp.Or(ctx.Err(), context.DeadlineExceeded)}
+			return &Error{Code: ErrRefused, Message: cmp.Or(d.refusal, d.why), cause: cmp.Or(ctx.Err(), context.DeadlineExceeded)}
 		}
 		d.retryAfter = 0
 		d.send(ctx)
@@ -248,7 +250,7 @@ func (d *delivery) wasSilent(ctx context.Context, to target, err error) {
 }
 
 func (d *delivery) takeError(to target, status int, it *failure) {
-	d.why = it.Message
+	d.refusal = it.Message
 	if status == http.StatusTooManyRequests {
 		// An overloaded gateway is waited for: taking the load elsewhere would only spread it.
 		d.retryAfter = it.retryAfter()

@@ -101,7 +101,7 @@ func (d *delivery) takeResults(got answer) bool {
 			it.result = &Written{Position: reply.Results[at].Position}
 			continue
 		}
-		d.why, it.keepsStamp = why.Message, true
+		d.refusal, it.keepsStamp = why.Message, true
 		it.mayHaveRun = it.mayHaveRun || got.leavesDoubt(why)
 		if why.isForgottenID() {
 			d.noteForgotten(it, why)

@@ -30,6 +30,10 @@ BRIEFLY = 1.5
 class Failed(Exception):
     """With the code of a driver's error."""
 
+    def __init__(self, code: str, message: str) -> None:
+        super().__init__(code)
+        self.message = message
+
 
 class Driver:
     """A client, in a process of its own. `drivers/README.md` lists what it can do."""
@@ -43,7 +47,7 @@ class Driver:
         assert self.process.stdout
         answer = json.loads(self.process.stdout.readline())
         if "error" in answer:
-            raise Failed(answer["error"])
+            raise Failed(answer["error"], answer.get("message", ""))
         return answer["ok"]
 
     def write(self, entity: str, timeout: float = PATIENCE, **values: Any) -> int:
@@ -360,6 +364,19 @@ def test_a_bookmark_is_honoured_by_leaving_a_region_that_is_cut_off(scene: Scene
         writer.write(own, n=1)
         reader.do("join", bookmark=writer.do("bookmark"))
         assert reader.get(own) == 1
+
+
+def test_a_refusal_is_reported_though_later_sends_are_lost(scene: Scene, own: str) -> None:
+    script = Script(then=lose_call)
+    client = scene.client(scene.faulty(read=script))
+
+    def reports_refusal() -> bool:
+        script.first, script.calls = iter([lambda call: call.error("overloaded")]), []
+        with pytest.raises(Failed) as failed:
+            client.do("get", BRIEFLY, entity=own, attribute="n")
+        return len(script.calls) > 1 and "overloaded" in failed.value.message
+
+    eventually("a read ends with the refusal that it got", reports_refusal)
 
 
 def test_a_watch_that_keeps_breaking_neither_skips_nor_repeats(scene: Scene, own: str) -> None:

@@ -27,7 +27,9 @@ async fn main() {
         let timeout = Duration::from_secs_f64(order["timeout"].as_f64().expect("a timeout"));
         unknown = unknown.map(|it| it.with_timeout(timeout));
         let began = Instant::now();
-        let mut answer = match run(client.with_timeout(timeout), order, &mut unknown).await {
+        let result = run(client.with_timeout(timeout), order, &mut unknown).await;
+        let message = result.as_ref().err().map(Error::to_string);
+        let mut answer = match result {
             Ok(result) => json!({"ok": result}),
             Err(Error::Unknown { prepared, .. }) => {
                 unknown = Some(*prepared);
@@ -38,6 +40,7 @@ async fn main() {
             Err(Error::Contended { .. }) => json!({"error": "contended"}),
             Err(Error::Aborted(_)) => json!({"error": "aborted"}),
         };
+        answer["message"] = json!(message);
         answer["seconds"] = json!(began.elapsed().as_secs_f64());
         println!("{answer}");
     }

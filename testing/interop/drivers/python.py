@@ -127,7 +127,7 @@ def main() -> None:
         try:
             answer = {"ok": run(client.with_timeout(order["timeout"]), order, unknown)}
         except tuple(CODES) as error:
-            answer, unknown = {"error": CODES[type(error)]}, getattr(error, "prepared", unknown)
+            answer, unknown = {"error": CODES[type(error)], "message": str(error)}, getattr(error, "prepared", unknown)
         print(json.dumps(answer | {"seconds": time.perf_counter() - began}), flush=True)
 
 

@@ -66,7 +66,7 @@ func (d *driver) answer(result any, err error) map[string]any {
 	errors.As(err, &d.unknown)
 	for _, code := range codes {
 		if errors.Is(err, code) {
-			return map[string]any{"error": code}
+			return map[string]any{"error": code, "message": err.Error()}
 		}
 	}
 	return map[string]any{"ok": must(result, err)}
