@@ -101,7 +101,7 @@ func (c *call) lookUnder(ctx context.Context, keys []string, last Position, posi
 			return err
 		}
 		if entry, is := event.(Entry); is && c.isFrom(entry.ID.Client) {
-			if at := entry.ID.Sequence - c.first; at < uint64(len(positions)) {
+			if at := entry.ID.Sequence - c.parts[0].sequence; at < uint64(len(positions)) {
 				positions[at] = entry.Position
 			}
 		}
@@ -115,7 +115,7 @@ func (c *call) lookUnder(ctx context.Context, keys []string, last Position, posi
 // isFrom reports whether a name in the stream is that of the call's client. Any holder but the sender
 // sees the sender's name before it.
 func (c *call) isFrom(name string) bool {
-	return name == c.client.name || name == c.holder+":"+c.client.name
+	return name == c.name() || name == c.holder+":"+c.name()
 }
 
 // filterFor passes both keys, and all between them.

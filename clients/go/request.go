@@ -1,6 +1,7 @@
 package meridian
 
 import (
+	"cmp"
 	"context"
 	"encoding/json"
 	"errors"
@@ -58,13 +59,18 @@ type call struct {
 	// reply is where the answer is decoded to. With many writes, their parts have it instead.
 	reply any
 	// parts has one for a write or a transaction, one for each of many writes, and none for a query.
-	parts               []*part
+	parts []*part
+	// first is the sequence that the client reserved for it.
 	first, settledBelow uint64
+	// givenName is set if the caller chose its ids, so that another process may have sent it.
+	givenName string
 	// anchor is the bookmark of the answer that it goes on from, and then that of its own.
 	anchor string
 	// route and region are the only ones that it may go to, once they are set.
 	route  *route
 	region string
+	// answeredIn is the region of its latest answer.
+	answeredIn string
 	// holder sent it last.
 	holder string
 	// lookAfter is where to look for it in the stream, once its id has been forgotten.
@@ -102,9 +108,22 @@ func (c *call) withIDs() *call {
 	return c
 }
 
+// name is the client in its ids.
+func (c *call) name() string { return cmp.Or(c.givenName, c.client.name) }
+
 func (c *call) release() { c.client.sequences.release(c.first) }
 
 func (c *call) isPlainWrite() bool { return c.path == "write" || c.path == "writes" }
+
+// isMisdirected reports whether only a region other than that of its latest answer can take it, and the
+// call has no route that is known to lead there.
+func (c *call) isMisdirected() bool {
+	wanted := c.region
+	if c.givenName != "" && c.isPlainWrite() {
+		wanted = c.parts[0].stamp.region
+	}
+	return c.route == nil && wanted != "" && c.answeredIn != "" && c.answeredIn != wanted
+}
 
 func (c *call) isRegional() bool { return c.body["ack"] == Regional }
 
@@ -152,7 +171,7 @@ func (c *call) json(bookmark string, timeout time.Duration) ([]byte, error) {
 	for _, it := range c.open() {
 		identified := maps.Clone(it.body)
 		identified["id"] = object{
-			"client": c.client.name, "sequence": it.sequence,
+			"client": c.name(), "sequence": it.sequence,
 			"settled_below": c.settledBelow, "stamp": it.stamp.text,
 		}
 		parts = append(parts, identified)

@@ -145,7 +145,8 @@ func (d *delivery) send(ctx context.Context) {
 	}
 	d.holder = to.credentials.holder
 	got, it, mayHaveRun := d.post(ctx, to, d.path, body)
-	if mayHaveRun && d.isPlainWrite() {
+	// A given id's stamp may be from any region, and every other refuses it.
+	if mayHaveRun && d.isPlainWrite() && d.givenName == "" {
 		d.route = route
 	}
 	if it.Bookmark != "" && d.take(got) {
@@ -218,7 +219,7 @@ func (d *delivery) post(ctx context.Context, to target, path string, body []byte
 	}
 	to.route.answered()
 	d.client.discover(to.route, to.gateway)
-	d.wasRelayed = !got.isDirect
+	d.wasRelayed, d.answeredIn = !got.isDirect, got.region
 	it := got.open()
 	if it.Error != nil {
 		d.takeError(to, got.status, it.Error)
@@ -250,6 +251,12 @@ func (d *delivery) wasSilent(ctx context.Context, to target, err error) {
 }
 
 func (d *delivery) takeError(to target, status int, it *failure) {
+	if it.Code == ErrRefused && d.isMisdirected() {
+		// The gateway is not at fault, and what the right region has said matters more.
+		d.why = it.Message
+		d.failover.skip(to.route)
+		return
+	}
 	d.refusal = it.Message
 	if status == http.StatusTooManyRequests {
 		// An overloaded gateway is waited for: taking the load elsewhere would only spread it.

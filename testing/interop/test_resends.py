@@ -24,6 +24,7 @@ from meridian import (
     Expired,
     Invalid,
     Refused,
+    RequestId,
     TooOld,
     Unknown,
     update,
@@ -558,6 +559,16 @@ def test_a_request_in_doubt_is_not_resent_with_another_holders_token():
     assert scripted(prepared, Broken("reset", True), results("unauthenticated"))[0] == [1, 1]
     client.set_token(token("another"))
     sent, ending = scripted(prepared, results(2))
+    assert sent == [] and isinstance(ending, Unknown)
+    client.set_token(token("depot"))
+    assert scripted(prepared, results(1))[1].value == [1]
+
+
+def test_a_saved_id_is_not_sent_with_another_holders_token():
+    client, saved = Client("https://unused:1"), RequestId("scanner", 1, "stamp", holder="depot")
+    prepared = client.prepare_write_many([update("a").set(a=1)], id=saved)
+    client.set_token(token("another"))
+    sent, ending = scripted(prepared, results(1))
     assert sent == [] and isinstance(ending, Unknown)
     client.set_token(token("depot"))
     assert scripted(prepared, results(1))[1].value == [1]

@@ -14,7 +14,7 @@ from pathlib import Path
 from typing import Any
 
 import pytest
-from meridian import update
+from meridian import RequestId, update
 
 from faulty_gateway import DIRECT, Call, CutShort, FaultyGateway, Meddle
 from harness import BINARY, PATIENCE, Cluster, Port, eventually, settled
@@ -344,6 +344,67 @@ def test_the_stream_settles_an_id_that_was_forgotten(scene: Scene, own: str, fau
     if fault is lose_answer:
         expected = eventually("the first send has run", lambda: [*scene.history(own)][1:])
     assert client.do("find_in_stream") == expected
+
+
+def upload(client: Driver, kind: str, key: str, id: str, timeout: float = PATIENCE) -> Any:
+    """Leaves 1 in `n`, and gives each write's position."""
+    write = {"entity": key, "set": {"n": 1}}
+    if kind == "writes":
+        return client.do("write_many", timeout, writes=[write, write], id=id)
+    if kind == "write":
+        return [client.do("write", timeout, id=id, **write)]
+    return [client.do("add", timeout, entity=key, attribute="n", id=id)]
+
+
+@pytest.mark.parametrize("kind", ["write", "writes", "transact"])
+@pytest.mark.parametrize("fault", [lose_call, lose_answer])
+def test_an_uploader_that_crashes_resends_from_another_process_and_region(
+    scene: Scene, own: str, kind: str, fault: Meddle
+) -> None:
+    scripts: dict[str, Any] = {kind: Script(then=fault)}
+    crashed = scene.client(scene.faulty(**scripts))
+    id = crashed.do("new_id", name=f"{own}scanner", sequence=42)
+    while not scripts[kind].calls:
+        assert failure(lambda: upload(crashed, kind, own, id, BRIEFLY)) == "unknown"
+    crashed.process.kill()
+
+    successor = scene.client(scene.direct("west-1"), scene.direct("east-2"))
+    positions = upload(successor, kind, own, id)
+    assert upload(scene.client(), kind, own, str(RequestId.parse(id))) == positions
+    scripts[kind].calls[0].forward()
+    assert scene.history(own) == dict.fromkeys(positions, 1)
+    assert len(set(positions)) == (2 if kind == "writes" else 1)
+
+
+def test_a_saved_ids_write_does_not_wait_in_a_silent_region_that_is_not_its_own(
+    scene: Scene, own: str
+) -> None:
+    id = str(scene.bystander.new_id(f"{own}scanner", 1))
+    client = scene.client(scene.faulty("west-1", write=lose_call), scene.direct("east-1"))
+    assert upload(client, "write", own, id) == [*scene.history(own)]
+
+
+@pytest.mark.parametrize("kind", ["write", "transact"])
+@pytest.mark.parametrize("has_run", [False, True])
+def test_a_saved_id_is_in_doubt_until_its_outcome_is_known(
+    scene: Scene, own: str, kind: str, has_run: bool
+) -> None:
+    """Neither a refusal nor a forgotten id says what an earlier process did."""
+    before, id = scene.set(f"{own}before", n=0), str(scene.bystander.new_id(f"{own}scanner", 7))
+    positions = upload(scene.client(), kind, own, id) if has_run else [None]
+    scripts: dict[str, Any] = {kind: Script(then=refuse)}
+    client = scene.client(scene.faulty(**scripts))
+    assert failure(lambda: upload(client, kind, own, id, BRIEFLY)) == "unknown"
+    # A client that gave it a newer stamp would send it again, and the gateway would answer that.
+    scripts[kind].first = iter([lambda call: call.error("too_old", look_after=before)])
+    scripts[kind].then = forward
+    assert failure(lambda: upload(client, kind, own, id)) == "too_old"
+    assert client.do("find_in_stream") == positions
+
+
+@pytest.mark.parametrize("text", ["", "[]", '{"client": "scanner", "sequence": 1}'])
+def test_a_malformed_saved_id_is_invalid(scene: Scene, own: str, text: str) -> None:
+    assert failure(lambda: upload(scene.client(), "transact", own, text)) == "invalid"
 
 
 def test_calls_leave_gateways_that_are_down_or_silent(scene: Scene, own: str) -> None:

@@ -6,7 +6,7 @@
 use std::time::{Duration, Instant};
 
 use meridian_api::json::{parse_value, value};
-use meridian_client::model::api::{Ack, At, Reply};
+use meridian_client::model::api::{Ack, At, Reply, WriteResult};
 use meridian_client::model::query::{EntityState, KeyFilter, Search};
 use meridian_client::model::{Field, Key, Selection, Value};
 use meridian_client::{
@@ -51,27 +51,21 @@ async fn run(
     order: Json,
     unknown: &mut Option<PreparedRequest>,
 ) -> Result<Json, Error> {
+    if let Some(id) = order["id"].as_str() {
+        let prepared = prepare(&client, &order)?.with_id(&id.parse()?);
+        return settle(&client, unknown.insert(prepared)).await;
+    }
     let unknown = unknown.as_mut().ok_or_else(|| Error::abort("no outcome is unknown"));
     let limit = order["limit"].as_u64().unwrap_or_default() as u32;
     Ok(match text(&order["do"]) {
         "write" => json!(client.write(plain(&order)).await?),
-        "write_many" => {
-            let updates = list(&order["writes"]).iter().map(plain);
-            json!(
-                client
-                    .write_many(updates, Ack::Global)
-                    .await?
-                    .iter()
-                    .map(|it| it.as_ref().ok())
-                    .collect::<Vec<_>>()
-            )
+        "write_many" => positions(&client.write_many(many(&order), Ack::Global).await?),
+        "new_id" => {
+            let sequence = order["sequence"].as_u64().expect("a sequence");
+            json!(client.new_id(text(&order["name"]), sequence).await?.to_string())
         }
         "transact" => tokio::spawn(transact(client, order)).await.expect("it does not panic")?,
-        "settle" => match client.send(unknown?).await?.reply {
-            Reply::Write { position } => json!(position),
-            Reply::Transact(outcome) if outcome.is_committed() => json!(outcome.position()),
-            other => panic!("no scenario settles on {other:?}"),
-        },
+        "settle" => settle(&client, unknown?).await?,
         "find_in_stream" => json!(client.find_in_stream(unknown?).await?),
         "get" => {
             let entity = client.get(text(&order["entity"])).await?;
@@ -98,6 +92,35 @@ async fn run(
         "watch" => watch(&client, &order).await?,
         other => panic!("there is no order {other}"),
     })
+}
+
+fn prepare(client: &Client, order: &Json) -> Result<PreparedRequest, Error> {
+    match text(&order["do"]) {
+        "write" => client.prepare_write(plain(order), Ack::Global),
+        "write_many" => client.prepare_write_many(many(order), Ack::Global),
+        "add" => {
+            let add = update(text(&order["entity"])).add(text(&order["attribute"]), 1);
+            Ok(client.prepare_write_if([], [add]))
+        }
+        other => panic!("the order {other} takes no id"),
+    }
+}
+
+async fn settle(client: &Client, prepared: &mut PreparedRequest) -> Result<Json, Error> {
+    Ok(match client.send(prepared).await?.reply {
+        Reply::Write { position } => json!(position),
+        Reply::Writes(results) => positions(&results),
+        Reply::Transact(outcome) if outcome.is_committed() => json!(outcome.position()),
+        other => panic!("no scenario settles on {other:?}"),
+    })
+}
+
+fn positions(results: &[WriteResult]) -> Json {
+    json!(Vec::from_iter(results.iter().map(|it| it.as_ref().ok())))
+}
+
+fn many(order: &Json) -> impl Iterator<Item = Update> {
+    list(&order["writes"]).iter().map(plain)
 }
 
 fn count_values(entities: &[(Key, EntityState)]) -> Json {

@@ -6,7 +6,7 @@ use meridian_model::query::EntityState;
 use meridian_model::{Condition, Key, Outcome, Position, Selection, Transaction, Value};
 
 use crate::updates::in_turn;
-use crate::{Client, Error, Update};
+use crate::{Client, Error, PreparedRequest, Update};
 
 /// Some entities, as they were at one position.
 #[derive(Clone, Debug, PartialEq)]
@@ -44,6 +44,14 @@ impl Verification {
 /// For a reply that is not of its call's kind, which no gateway sends.
 pub(crate) fn wrong_reply() -> Error {
     api::Error::new(Code::Unknown, "the gateway gave the wrong kind of reply").into()
+}
+
+fn conditional(
+    conditions: impl IntoIterator<Item = Condition>,
+    updates: impl IntoIterator<Item = Update>,
+) -> Transaction {
+    let writes = updates.into_iter().map(Into::into).flat_map(in_turn).collect();
+    Transaction { conditions: conditions.into_iter().collect(), writes, ..Default::default() }
 }
 
 impl Client {
@@ -93,10 +101,22 @@ impl Client {
         conditions: impl IntoIterator<Item = Condition>,
         updates: impl IntoIterator<Item = Update>,
     ) -> Result<Outcome, Error> {
-        let conditions = conditions.into_iter().collect();
-        let writes = updates.into_iter().map(Into::into).flat_map(in_turn).collect();
-        self.commit(Transaction { reads: Vec::new(), conditions, writes, ..Default::default() })
-            .await
+        self.commit(conditional(conditions, updates)).await
+    }
+
+    /// Prepares a [`Client::write`] for [`Client::send`], or for [`PreparedRequest::with_id`].
+    pub fn prepare_write(&self, update: Update, ack: Ack) -> Result<PreparedRequest, Error> {
+        Ok(self.prepare(update.into_plain_write()?.into_call(ack)))
+    }
+
+    /// Prepares a [`Client::write_if`] for [`Client::send`], or for [`PreparedRequest::with_id`].
+    pub fn prepare_write_if(
+        &self,
+        conditions: impl IntoIterator<Item = Condition>,
+        updates: impl IntoIterator<Item = Update>,
+    ) -> PreparedRequest {
+        let transaction = conditional(conditions, updates);
+        self.prepare(Call::Transact { idempotency_key: None, transaction })
     }
 
     /// Submits a transaction that was built by hand, and returns its verdict.

@@ -5,7 +5,7 @@ use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
 use meridian_model::api::{self, Call, CallRequest, CallResponse};
-use meridian_model::{Bookmark, Credentials, Stamp, limits};
+use meridian_model::{Bookmark, Credentials, Key, Stamp, limits};
 use rand::SeedableRng;
 use rand::distr::{Alphanumeric, SampleString};
 use rand::rngs::{StdRng, SysRng};
@@ -101,6 +101,10 @@ impl Client {
     /// connection. The client and its clones keep their bookmark and their watches.
     pub fn set_credentials(&self, credentials: &Credentials) {
         self.shared.routes.set_access(&Access::with(credentials));
+    }
+
+    pub(crate) fn holder(&self) -> Option<Key> {
+        self.shared.routes.holder()
     }
 
     /// The `client` part of its requests' ids, which subscribers see.

@@ -87,7 +87,7 @@ impl PreparedRequest {
         one.into_iter().chain(many.iter().map(|write| write.idempotency_key.as_ref()))
     }
 
-    fn keys_mut(&mut self) -> impl Iterator<Item = &mut IdempotencyKey> {
+    pub(crate) fn keys_mut(&mut self) -> impl Iterator<Item = &mut IdempotencyKey> {
         let (one, many) = match &mut self.request.call {
             Call::Writes { writes, .. } => (None, &mut writes[..]),
             call => (call.idempotency_key_mut(), &mut [][..]),

@@ -10,6 +10,7 @@
 use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
+use meridian_model::Key;
 use meridian_model::api::Error;
 use rand::seq::SliceRandom;
 use tokio::time::Instant;
@@ -113,6 +114,11 @@ impl RegionRoutes {
             preferred.dial();
         }
         Ok(routes[chosen].dial().clone())
+    }
+
+    /// The holder of the client's token, to whom its ids belong.
+    pub(crate) fn holder(&self) -> Option<Key> {
+        lock(&self.0).first()?.access.holder()
     }
 
     /// Calls in progress finish on the links that they have.

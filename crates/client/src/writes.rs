@@ -38,8 +38,7 @@ impl Client {
         updates: impl IntoIterator<Item = Update>,
         ack: Ack,
     ) -> Result<Vec<WriteResult>, Error> {
-        let writes = updates.into_iter().map(Update::into_plain_write).collect::<Result<_, _>>()?;
-        let (response, prepared) = self.call_keeping_request(Call::Writes { writes, ack }).await?;
+        let (response, prepared) = self.call_keeping_request(many_writes(updates, ack)?).await?;
         let Reply::Writes(results) = response.reply else { return Err(wrong_reply()) };
         match results.iter().find(|result| is_unknown(result)) {
             Some(Err(cause)) => {
@@ -48,6 +47,21 @@ impl Client {
             _ => Ok(results),
         }
     }
+
+    /// Prepares a [`Client::write_many`] for [`Client::send`], or for [`PreparedRequest::with_id`].
+    /// Send it again for as long as any of its results is [`Code::Unknown`].
+    pub fn prepare_write_many(
+        &self,
+        updates: impl IntoIterator<Item = Update>,
+        ack: Ack,
+    ) -> Result<PreparedRequest, Error> {
+        Ok(self.prepare(many_writes(updates, ack)?))
+    }
+}
+
+fn many_writes(updates: impl IntoIterator<Item = Update>, ack: Ack) -> Result<Call, Error> {
+    let writes = updates.into_iter().map(Update::into_plain_write).collect::<Result<_, _>>()?;
+    Ok(Call::Writes { writes, ack })
 }
 
 pub(crate) async fn deliver(

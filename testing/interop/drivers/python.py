@@ -80,20 +80,39 @@ def snapshot(client: Client, order: Json) -> list[int]:
     return sizes
 
 
+def prepare_with_id(client: Client, order: Json) -> meridian.PreparedRequest[Any]:
+    id = meridian.RequestId.parse(order["id"])
+    match order["do"]:
+        case "write":
+            return client.prepare_write(plain(order), id=id)
+        case "write_many":
+            return client.prepare_write_many(map(plain, order["writes"]), id=id)
+        case "add":
+            add = update(order["entity"]).add({order["attribute"]: 1})
+            return client.prepare_write_if([], [add], id=id)
+    raise ValueError(order)
+
+
+def positions(result: Any) -> Any:
+    if isinstance(result, list):
+        return [it if isinstance(it, int) else None for it in result]
+    return result.position if isinstance(result, meridian.Committed) else result
+
+
 def run(client: Client, order: Json, unknown: Any) -> Any:
     match order["do"]:
+        case "new_id":
+            return str(client.new_id(order["name"], order["sequence"]))
         case "write":
             return client.write(plain(order))
         case "write_many":
-            results = client.write_many(map(plain, order["writes"]))
-            return [it if isinstance(it, int) else None for it in results]
+            return positions(client.write_many(map(plain, order["writes"])))
         case "transact":
             steps, pipelined = order["steps"], order["pipelined"]
             done = client.transact(lambda it: run_steps(client, it, steps), pipelined=pipelined)
             return {"seen": done.value, "runs": done.attempts, "position": done.position}
         case "settle":
-            result = client.settle(unknown)
-            return result.position if isinstance(result, meridian.Committed) else result
+            return positions(client.settle(unknown))
         case "find_in_stream":
             return client.find_in_stream(unknown)
         case "get":
@@ -125,9 +144,14 @@ def main() -> None:
     for order in map(json.loads, sys.stdin):
         began = time.perf_counter()
         try:
+            if "id" in order:
+                unknown, order["do"] = prepare_with_id(client, order), "settle"
             answer = {"ok": run(client.with_timeout(order["timeout"]), order, unknown)}
         except tuple(CODES) as error:
-            answer, unknown = {"error": CODES[type(error)], "message": str(error)}, getattr(error, "prepared", unknown)
+            answer, unknown = (
+                {"error": CODES[type(error)], "message": str(error)},
+                getattr(error, "prepared", unknown),
+            )
         print(json.dumps(answer | {"seconds": time.perf_counter() - began}), flush=True)
 
 

@@ -9,6 +9,7 @@ Every error means that the call had no effect, except `Unknown`, which `settle` 
 
 from ._async import AsyncAttempt, AsyncClient
 from ._errors import Contended, DeclinedError, Denied, Error, Invalid, Refused, TooOld, Unknown
+from ._ids import RequestId
 from ._resend import PreparedRequest
 from ._search import EntityPage, Filter
 from ._sync import Attempt, Client
@@ -57,6 +58,7 @@ __all__ = [
     "Progress",
     "Refused",
     "Rejected",
+    "RequestId",
     "Snapshot",
     "SnapshotPage",
     "TooOld",

@@ -15,6 +15,7 @@ import httpx
 
 from ._connections import AsyncConnections, Connections
 from ._errors import Invalid
+from ._ids import RequestId
 from ._resend import PreparedRequest, Writes, Written
 from ._search import EntityPage, Where, encode_where, parse_hits, parse_scan
 from ._session import Credentials, Session, this_process
@@ -189,29 +190,33 @@ class Core(Generic[AnyConnections]):
         handle._timeout = timeout
         return handle
 
-    def prepare_write(self, update: Update) -> PreparedRequest[int]:
+    def prepare_write(self, update: Update, *, id: RequestId | None = None) -> PreparedRequest[int]:
         """A `write` for `settle` to send, for a caller that may be cancelled halfway."""
         return PreparedRequest(
-            self._session, "write", update._plain(), lambda json: int(json["position"])
+            self._session, "write", update._plain(), lambda json: int(json["position"]), id
         )
 
     def prepare_write_many(
-        self, updates: Iterable[Update], *, regional: bool = False
+        self, updates: Iterable[Update], *, regional: bool = False, id: RequestId | None = None
     ) -> PreparedRequest[list[Written]]:
         """The same, for `write_many`."""
         writes = [update._plain() for update in updates]
-        return Writes(self._session, writes, "regional" if regional else "global")
+        return Writes(self._session, writes, "regional" if regional else "global", id)
 
     def prepare_write_if(
-        self, conditions: Iterable[Condition], updates: Iterable[Update]
+        self,
+        conditions: Iterable[Condition],
+        updates: Iterable[Update],
+        *,
+        id: RequestId | None = None,
     ) -> PreparedRequest[Outcome]:
         """The same, for `write_if`."""
         writes = [write for update in updates for write in update._writes()]
-        return self._commit([], [condition.json for condition in conditions], writes)
+        return self._commit([], [condition.json for condition in conditions], writes, id=id)
 
-    def _write_regional(self, update: Update) -> PreparedRequest[None]:
+    def _write_regional(self, update: Update, id: RequestId | None) -> PreparedRequest[None]:
         return PreparedRequest(
-            self._session, "write", {**update._plain(), "ack": "regional"}, lambda _: None
+            self._session, "write", {**update._plain(), "ack": "regional"}, lambda _: None, id
         )
 
     def _commit(
@@ -220,9 +225,10 @@ class Core(Generic[AnyConnections]):
         conditions: list[Json],
         writes: list[Json],
         searches: list[Json] | None = None,
+        id: RequestId | None = None,
     ) -> PreparedRequest[Outcome]:
         body = given(reads=reads, conditions=conditions, writes=writes, searches=searches or None)
-        return PreparedRequest(self._session, "transact", body, parse_outcome)
+        return PreparedRequest(self._session, "transact", body, parse_outcome, id)
 
     def _read(
         self, entities: str | Iterable[str], attributes: str | Iterable[str] | None, snapshot: Json

@@ -9,7 +9,8 @@ from typing import Any, Self
 from ._connections import TRANSPORT_ERRORS, Connections
 from ._core import Core, listed, page_fields, search_fields
 from ._forgotten import StreamSearch
-from ._resend import Answer, PreparedRequest, Send, StepResult, Steps, Written, resume
+from ._ids import RequestId
+from ._resend import Answer, PreparedRequest, Send, StepResult, Steps, Written, make_id, resume
 from ._search import EntityPage, Where
 from ._transact import BaseAttempt, require_outside_transaction
 from ._types import Change, Event, Outcome, Page, Snapshot, T, Transacted, Value
@@ -36,36 +37,53 @@ class Client(Core[Connections]):
     def __exit__(self, *_: object) -> None:
         self.close()
 
-    def write(self, update: Update) -> int:
+    def new_id(self, name: str, sequence: int) -> RequestId:
+        """Makes an id that can be saved, for the `id` of `write`, `write_many` or `write_if`.
+
+        No other request may have this name and sequence. It asks a gateway for a stamp, and a plain
+        write can go only to that one's region. An earlier process may have sent a request that has
+        such an id, so the call is like settling it: it gives the first outcome, or `Unknown`.
+        """
+        return self._run(make_id(self._session, name, sequence, self._timeout))
+
+    def write(self, update: Update, *, id: RequestId | None = None) -> int:
         """Sets or unsets attributes of one entity, whatever they held.
 
         Returns the write's position in the global log, once it is on disk in two regions.
         """
-        return self.settle(self.prepare_write(update))
+        return self.settle(self.prepare_write(update, id=id))
 
-    def write_regional(self, update: Update) -> None:
+    def write_regional(self, update: Update, *, id: RequestId | None = None) -> None:
         """Like `write`, but returns as soon as the write is durable in this region.
 
         That works while the region is cut off. But the write is lost if the whole region is
         destroyed before the write is merged into the global log.
         """
-        self.settle(self._write_regional(update))
+        self.settle(self._write_regional(update, id))
 
-    def write_many(self, updates: Iterable[Update], *, regional: bool = False) -> list[Written]:
+    def write_many(
+        self, updates: Iterable[Update], *, regional: bool = False, id: RequestId | None = None
+    ) -> list[Written]:
         """Up to 1,000 plain writes, which succeed or fail one by one, in order for each entity.
 
         It returns each one's position or error. If any is still unknown at the timeout it raises
         `Unknown`, and settling that gives them all.
         """
-        return self.settle(self.prepare_write_many(updates, regional=regional))
+        return self.settle(self.prepare_write_many(updates, regional=regional, id=id))
 
-    def write_if(self, conditions: Iterable[Condition], updates: Iterable[Update]) -> Outcome:
+    def write_if(
+        self,
+        conditions: Iterable[Condition],
+        updates: Iterable[Update],
+        *,
+        id: RequestId | None = None,
+    ) -> Outcome:
         """Applies all of the updates atomically, if all of the conditions hold at the commit.
 
         It cannot conflict, however busy the entities are, so prefer it to `transact` where it will
         do. The outcome is true only if it committed.
         """
-        return self.settle(self.prepare_write_if(conditions, updates))
+        return self.settle(self.prepare_write_if(conditions, updates, id=id))
 
     def transact(
         self, body: Callable[["Attempt"], T], *, recent: bool = False, pipelined: bool = False

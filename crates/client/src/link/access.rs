@@ -41,7 +41,7 @@ impl Access {
         }
     }
 
-    pub(super) fn holder(&self) -> Option<Key> {
+    pub(crate) fn holder(&self) -> Option<Key> {
         let Self::Secured(_, token) = self else { return None };
         claimed_holder(token)
     }

@@ -24,6 +24,8 @@ var codes = []meridian.Code{
 
 type order struct {
 	Do, Entity, Attribute, Bookmark, Prefix string
+	ID, Name                                string
+	Sequence                                uint64
 	Timeout                                 float64
 	Set, Where                              map[string]any
 	Entities                                []string
@@ -36,7 +38,8 @@ type order struct {
 
 type driver struct {
 	*meridian.Client
-	unknown *meridian.UnknownError[meridian.Position]
+	// unsettled is the last request whose outcome was unknown, or that was given an id.
+	unsettled *meridian.Request[meridian.Position]
 }
 
 func must[T any](result T, err error) T {
@@ -63,7 +66,9 @@ func main() {
 }
 
 func (d *driver) answer(result any, err error) map[string]any {
-	errors.As(err, &d.unknown)
+	if unknown := new(meridian.UnknownError[meridian.Position]); errors.As(err, &unknown) {
+		d.unsettled = unknown.Request
+	}
 	for _, code := range codes {
 		if errors.Is(err, code) {
 			return map[string]any{"error": code, "message": err.Error()}
@@ -77,14 +82,18 @@ func (d *driver) run(it order) (any, error) {
 	defer cancel()
 	var positions []any
 	switch it.Do {
+	case "new_id":
+		id, err := d.NewID(ctx, it.Name, it.Sequence)
+		return id.String(), err
 	case "write":
-		return d.Write(ctx, it.plain())
-	case "write_many":
-		var updates []meridian.Update
-		for _, write := range it.Writes {
-			updates = append(updates, write.plain())
+		if it.ID != "" {
+			return d.sendWithID(ctx, d.PrepareWrite(it.plain(), meridian.Global), it.ID)
 		}
-		results, err := d.WriteMany(ctx, updates, meridian.Global)
+		return d.Write(ctx, it.plain())
+	case "add":
+		return d.sendWithID(ctx, d.PrepareWriteIf(nil, meridian.Entity(it.Entity).Add(it.Attribute, 1)), it.ID)
+	case "write_many":
+		results, err := d.writeMany(ctx, it)
 		for _, result := range results {
 			positions = append(positions, orNull(result.Position))
 		}
@@ -92,9 +101,9 @@ func (d *driver) run(it order) (any, error) {
 	case "transact":
 		return d.transact(ctx, it)
 	case "settle":
-		return d.unknown.Request.Send(ctx)
+		return d.unsettled.Send(ctx)
 	case "find_in_stream":
-		found, err := d.unknown.Request.FindInStream(ctx)
+		found, err := d.unsettled.FindInStream(ctx)
 		for _, position := range found {
 			positions = append(positions, orNull(position))
 		}
@@ -113,6 +122,26 @@ func (d *driver) run(it order) (any, error) {
 		return d.watch(ctx, it)
 	}
 	return d.count(ctx, it)
+}
+
+func (d *driver) sendWithID(ctx context.Context, request *meridian.Request[meridian.Position], text string) (any, error) {
+	id, err := meridian.ParseRequestID(text)
+	if err != nil {
+		return nil, err
+	}
+	d.unsettled = request.WithID(id)
+	return d.unsettled.Send(ctx)
+}
+
+func (d *driver) writeMany(ctx context.Context, it order) ([]meridian.Written, error) {
+	var updates []meridian.Update
+	for _, write := range it.Writes {
+		updates = append(updates, write.plain())
+	}
+	if it.ID == "" {
+		return d.WriteMany(ctx, updates, meridian.Global)
+	}
+	return d.PrepareWriteMany(updates, meridian.Global).WithID(must(meridian.ParseRequestID(it.ID))).Send(ctx)
 }
 
 // count runs a query to its last page, and says how much it found.
