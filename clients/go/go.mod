@@ -1,3 +1,3 @@
-module meridian
+module meridian.example/meridian.git/clients/go
 
 go 1.24

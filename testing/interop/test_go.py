@@ -2,16 +2,18 @@
 
 import os
 import re
+import shutil
 from pathlib import Path
 
-from harness import ROOT, Cluster
+from harness import ROOT, Cluster, Port
 from stubs import protoc
 from test_docs import examples
 from tools import go, output
 
 CLIENT = ROOT / "clients/go"
 PROGRAM = """package main
-import ("context"; "errors"; "fmt"; "os"; "time"; "meridian")
+import ("context"; "errors"; "fmt"; "os"; "time")
+import "meridian.example/meridian.git/clients/go"
 func main() {
     ctx, cancel := context.WithTimeout(context.Background(), 90*time.Second)
     defer cancel()
@@ -37,15 +39,29 @@ def test_its_own_tests_pass(tmp_path: Path) -> None:
         assert "SKIP" not in output(go(), "test", "-race", "-v", "-count=1", cwd=CLIENT, env=env)
 
 
+def publish_client(repository: Path) -> None:
+    """The checkout may have changes that are not committed, or no history at all."""
+    shutil.copytree(CLIENT, repository / "clients/go")
+    commit = "git -c user.name=test -c user.email=test@meridian.example commit -qm client"
+    output("sh", "-ec", f"git init -q; git add .; {commit}", cwd=repository)
+
+
 def test_the_guide_prints_what_it_says(demo: Cluster, tmp_path: Path) -> None:
     [install], body = (
         examples("docs/guide/go.md", "sh"),
         "".join(examples("docs/guide/go.md", "go")),
     )
-    (tmp_path / "main.go").write_text(PROGRAM % body)
+    publish_client(tmp_path / "repository")
+    (program := tmp_path / "program").mkdir()
+    (program / "main.go").write_text(PROGRAM % body)
     env = os.environ | {"EAST": demo.url("east-1"), "WEST": demo.url("west-1")}
-    env |= {"CHECKOUT": str(ROOT), "PATH": f"{go().parent}{os.pathsep}{os.environ['PATH']}"}
-    printed = output("sh", "-ec", f"go mod init guide\n{install}go run .", cwd=tmp_path, env=env)
+    env |= {"PATH": f"{go().parent}{os.pathsep}{os.environ['PATH']}", "GOFLAGS": "-modcacherw"}
+    folders = {"REPOSITORY": "repository", "GIT_CONFIG_GLOBAL": "git", "GOMODCACHE": "modules"}
+    env |= {name: str(tmp_path / it) for name, it in folders.items()}
+    # Go also looks for a module at the path's bare domain. That request stays on this machine.
+    with Port() as closed:
+        env |= {"HTTPS_PROXY": f"http://127.0.0.1:{closed.number}", "NO_PROXY": "", "no_proxy": ""}
+        printed = output("sh", "-ec", f"go mod init guide\n{install}go run .", cwd=program, env=env)
     assert printed.splitlines() == re.findall(r"\) // (.*)", body)
 
 

@@ -2,6 +2,6 @@ module driver
 
 go 1.24
 
-require meridian v0.0.0
+require meridian.example/meridian.git/clients/go v0.0.0
 
-replace meridian => ../../../../clients/go
+replace meridian.example/meridian.git/clients/go => ../../../../clients/go

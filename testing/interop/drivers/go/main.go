@@ -12,7 +12,7 @@ import (
 	"strings"
 	"time"
 
-	"meridian"
+	"meridian.example/meridian.git/clients/go"
 )
 
 const errAborted meridian.Code = "aborted"
