@@ -256,6 +256,27 @@ tests:
         exp_samples:
           - {labels: '{alertname="MeridianIdsNearQuota", holder="depot"}', value: 1}
 
+  - name: one hub's clock is far from the others, and one node's is far from that of Prometheus
+    interval: 1m
+    input_series:
+      - {series: 'meridian_clock_skew_seconds{instance="a", role="hub"}', values: 30x5}
+      - {series: 'meridian_clock_skew_seconds{instance="b", role="hub"}', values: 0.1x5}
+      - {series: 'meridian_date_seconds{instance="b"}', values: 1+60x5}
+      - {series: 'meridian_date_seconds{instance="c"}', values: 20+60x5}
+      - {series: 'meridian_times_stand_still{instance="a", role="hub"}', values: 0 0 0 1 1 1}
+    promql_expr_test:
+      - <<: *firing
+        eval_time: 3m
+        exp_samples:
+          - {labels: '{alertname="MeridianClockSkewed", instance="a"}', value: 1}
+          - {labels: '{alertname="MeridianClockSkewed", instance="c"}', value: 1}
+      - <<: *firing
+        eval_time: 5m
+        exp_samples:
+          - {labels: '{alertname="MeridianClockSkewed", instance="a"}', value: 1}
+          - {labels: '{alertname="MeridianClockSkewed", instance="c"}', value: 1}
+          - {labels: '{alertname="MeridianTimesStandStill"}', value: 1}
+
   - name: a certificate nears its end
     interval: 1m
     input_series:

@@ -214,6 +214,25 @@ groups:
           summary: "The request ids of {{ or $labels.holder \"all clients\" }} take {{ $value | humanizePercentage }} of their quota."
           runbook: docs/operations/runbook.md#a-quota-of-request-ids-is-used-up
 
+      # The second test compares a node with Prometheus, since hubs that are all wrong agree.
+      - alert: MeridianClockSkewed
+        expr: |
+          max by (instance) (meridian_clock_skew_seconds) > 0.25
+            or max by (instance) (abs(meridian_date_seconds - timestamp(meridian_date_seconds))) > 2
+        for: 2m
+        labels: {severity: warning}
+        annotations:
+          summary: "The date of {{ $labels.instance }} is out by {{ $value | humanizeDuration }}."
+          runbook: docs/operations/runbook.md#clocks-disagree
+
+      - alert: MeridianTimesStandStill
+        expr: max(meridian_times_stand_still) == 1
+        for: 1m
+        labels: {severity: warning}
+        annotations:
+          summary: "New entries are undated, so nothing can be read or restored at these times."
+          runbook: docs/operations/runbook.md#clocks-disagree
+
       - alert: MeridianCertificateExpiring
         expr: meridian_certificate_expires_soon == 1
         labels: {severity: warning}

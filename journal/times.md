@@ -16,6 +16,8 @@ The merger's leader puts a date in each fold, which [a quorum of hubs](../crates
 If the clocks of a quorum were once far ahead, times stand still until the true date reaches them. In a cluster of one node, that is one clock.
 
 ## Wrong dates
+*Superseded by [dated-by-a-quorum](dated-by-a-quorum.md), which deleted this rule.*
+
 A date that leaps ahead cannot be told from an outage, or from a suspended machine. Only its going back shows that it was wrong, and by then entries may have its time.
 Only the last option was built.
 
@@ -27,7 +29,7 @@ Only the last option was built.
 | Mark a standing time in its last digits, so that the archive's marks carry it | It needs no format, and survives a restore. But it does not say where the doubt begins, and is lost if nothing is written meanwhile. |
 | **Derive the doubtful spans from the folds** | Each fold already had both the hubs' date and the running maximum. No fold changes, and every hub finds the same spans. |
 
-[The rule](../crates/log/src/doubtful_times.rs) must tell which of two dates was wrong, since a clock that boots in 1970 must not put all history in doubt.
+The rule must tell which of two dates was wrong, since a clock that boots in 1970 must not put all history in doubt.
 A date that goes back into a leap, or [by about its length](bugs/lasting-fast-date-is-not-doubted.md), takes that leap back. One that catches up in a leap of about its lag was slow, and only the time that it skipped is given up. One that runs on until it has caught up was right.
 An outage [looks like such a leap](bugs/outage-forgets-misdated-times.md), so if the two dates were within ten minutes, both spans are given up.
 

@@ -12,7 +12,7 @@ A date that leaps to catch up is taken to have been slow. The leap was measured 
 It is measured from the last fold's date.
 
 ## Test
-`nor_does_a_date_that_was_unset_for_a_moment_put_history_in_doubt` in [`doubtful_times.rs`](../../crates/log/src/doubtful_times.rs).
+`nor_does_a_date_that_was_unset_for_a_moment_put_history_in_doubt` in `doubtful_times.rs`.
 
 ## Cost
 None of its own. A date that was under ten minutes slow [does put those minutes in doubt](outage-forgets-misdated-times.md).

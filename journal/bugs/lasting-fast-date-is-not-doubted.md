@@ -1,5 +1,7 @@
 # A date that stays ahead for longer than its lead is not doubted
 
+*[One definition of time](../dated-by-a-quorum.md) has since replaced the rule and the tests that this describes.*
+
 An independent attempt to break [the fix of wrong dates](time-stands-still.md) found it.
 
 ## How it showed
@@ -20,7 +22,7 @@ If none fits, the day before the step is given up, and the step is kept: a later
 | Give up all history at every step back. | See below. |
 
 ## Test
-`a_leap_is_in_doubt_however_late_it_is_taken_back` and those after it, in [`doubtful_times.rs`](../../crates/log/src/doubtful_times.rs).
+`a_leap_is_in_doubt_however_late_it_is_taken_back` and those after it, in `doubtful_times.rs`.
 `a_date_that_was_ahead_for_longer_than_its_lead_is_doubted_from_its_leap_on`, in `testing/sim/src/wrong_dates.rs`.
 
 ## Cost

@@ -1,5 +1,7 @@
 # The leader's clock can put times a little ahead
 
+*[One definition of time](../dated-by-a-quorum.md) has since replaced the rule and the tests that this describes.*
+
 ## Who found it
 A review of the documents. Promise 28 had been reworded to allow it.
 

@@ -1,5 +1,7 @@
 # A date that is briefly slow is blamed on an old outage
 
+*[One definition of time](../dated-by-a-quorum.md) has since replaced the rule and the tests that this describes.*
+
 ## How it showed
 An independent test of the fixes to times stopped a lone node for 7 s. Later its date was 7 s slow for one second. `at_time` then refused every time since the outage.
 

@@ -16,7 +16,7 @@ So if [an earlier leap](lasting-fast-date-is-not-doubted.md) fits the step back,
 A boot in 1970 gives up no history: no earlier leap fits it, and no outage is taken to last over two years.
 
 ## Test
-`times_that_were_ahead_stay_in_doubt_if_the_date_catches_up_in_an_outage` and `so_do_those_that_were_far_ahead_by_the_length_of_the_outage`, in [`doubtful_times.rs`](../../crates/log/src/doubtful_times.rs).
+`times_that_were_ahead_stay_in_doubt_if_the_date_catches_up_in_an_outage` and `so_do_those_that_were_far_ahead_by_the_length_of_the_outage`, in `doubtful_times.rs`.
 
 `spans_are_joined_and_never_dropped` had a date that went between 0 and a few thousand seconds, which is this bug's story. Its right dates are now 57 years on.
 

@@ -1,5 +1,7 @@
 # A boot with a slow date has right times refused
 
+*[One definition of time](../dated-by-a-quorum.md) has since replaced the rule and the tests that this describes.*
+
 An independent test of the core found it.
 
 ## How it showed
@@ -14,7 +16,7 @@ A log that was founded 20 minutes ahead, was set right across a restart, and was
 [Doubting the day before a step back](lasting-fast-date-is-not-doubted.md) had widened this to a day. A step of over ten minutes that no leap explains, and that a longer leap ends, now costs only its own length.
 
 ## Test
-`a_slow_boot_after_an_outage_puts_no_more_than_its_step_in_doubt`, in [`doubtful_times.rs`](../../crates/log/src/doubtful_times.rs). `a_slow_boot_after_an_outage_puts_no_earlier_time_in_doubt` is expected to fail.
+`a_slow_boot_after_an_outage_puts_no_more_than_its_step_in_doubt`, in `doubtful_times.rs`. `a_slow_boot_after_an_outage_puts_no_earlier_time_in_doubt` is expected to fail.
 
 ## A second reading
 The argument holds for the length of the step. The further day that is refused after a short step is a choice.

@@ -1,5 +1,7 @@
 # After a wrong date, `at_time` gave an old state
 
+*[One definition of time](../dated-by-a-quorum.md) has since replaced the rule and the tests that this describes.*
+
 An independent test of suspected faults found it. The manual said that such a read was refused.
 
 ## How it showed

@@ -1,4 +1,4 @@
-"""A backup, and any cluster that is restored from it, refuse the times that were misdated."""
+"""A backup, and any cluster that is restored from it, refuse the times of undated entries."""
 
 import subprocess
 from datetime import UTC, datetime, timedelta
@@ -7,8 +7,10 @@ from pathlib import Path
 import httpx
 
 from harness import PATIENCE, ROOT, Cluster, eventually
-from test_backup import KEYS, meridian, refusal
+from test_backup import KEYS, call, meridian, refusal
 from test_restore import restored, write
+
+UNDATED = "no quorum of hubs agreed"
 
 
 def stepped_date(steps: Path) -> dict[str, str]:
@@ -23,39 +25,41 @@ def now(plus: int = 0) -> str:
 
 
 def position_at(cluster: Cluster, time: str) -> int | None:
-    """`None` if that time is in doubt."""
+    """`None` if that time is in an undated span."""
 
     def attempt() -> httpx.Response | None:
         body = {"entities": KEYS, "at_time": time}
         answer = httpx.post(f"{cluster.url()}/v1/read", json=body, timeout=PATIENCE)
-        return answer if answer.is_success or "has jumped" in answer.text else None
+        return answer if answer.is_success or UNDATED in answer.text else None
 
     position: int | None = eventually("the log has passed it", attempt).json().get("position")
     return position
 
 
-def test_misdated_times_are_refused_after_any_number_of_restores(tmp_path: Path) -> None:
+def test_undated_times_are_refused_after_any_number_of_restores(tmp_path: Path) -> None:
     steps = tmp_path / "steps"
+    steps.write_bytes(bytes(4))
     with Cluster.alone(tmp_path / "old", env=stepped_date(steps)) as old:
-        first, before = write(old, 0), now()
-        # The doubt begins 5 s before the step back.
-        assert position_at(old, now(plus=7)) == first
-        steps.write_bytes(bytes(20))
-        write(old, 1)
-        misdated = now()
+        first, before = write(old, 0), now(plus=4)
+        assert position_at(old, now(plus=5)) == first
+        # The date goes back, so writes are undated until it has caught up.
         steps.write_bytes(b"")
-        write(old, 2)
+        second = write(old, 1)
+        changes = call(old, "history", entity=KEYS[0], latest=True)["changes"]
+        undated, after = changes[-1]["time"], now(plus=6)
+        assert undated.endswith("99999Z")
+        assert [position_at(old, time) for time in (after, undated)] == [second, None]
         new = restored(old, tmp_path / "1")
     for generation in "23":
         words = "restore", "--from", new.dir.parent / "backup", "--dir", new.dir.parent / "past"
-        assert "has jumped" in refusal(*words, "--at-time", misdated)
+        assert f"from position {first} to {second}" in refusal(*words, "--at-time", undated)
         assert meridian(*words, "--at-time", before)["restored_through"] == first
         with new as old:
-            assert [position_at(old, time) for time in (before, misdated)] == [first, None]
+            assert [position_at(old, time) for time in (before, undated)] == [first, None]
             new = restored(old, tmp_path / generation)
 
 
-def test_a_restore_from_before_a_leap_leaves_its_doubt_behind(tmp_path: Path) -> None:
+def test_a_restore_from_before_a_leap_leaves_its_undated_entries_behind(tmp_path: Path) -> None:
     steps = tmp_path / "steps"
     with Cluster.alone(tmp_path / "old", env=stepped_date(steps)) as old:
         old.run("retention", "set", "1d")
@@ -69,15 +73,12 @@ def test_a_restore_from_before_a_leap_leaves_its_doubt_behind(tmp_path: Path) ->
             assert write(new, 3) == position_at(new, now())
 
 
-def test_a_backup_doubts_a_date_that_is_ahead_of_its_own(tmp_path: Path) -> None:
+def test_a_restore_refuses_a_time_that_is_followed_by_a_future_one(tmp_path: Path) -> None:
     steps, backup = tmp_path / "steps", tmp_path / "backup"
     with Cluster.alone(tmp_path / "old", env=stepped_date(steps)) as old:
         write(old, 0)
-        # The later steps stand for the minute after which the cluster believes the first.
-        for lead in 3_600, 3_659, 3_718:
-            steps.write_bytes(bytes(lead))
-            write(old, lead)
+        steps.write_bytes(bytes(3_600))
+        write(old, 1)
         old.run("backup", "--to", backup)
     words = "restore", "--from", backup, "--dir", tmp_path / "past", "--at-time"
-    for time in now(plus=3_610), now():
-        assert "has jumped" in refusal(*words, time)
+    assert "has not come yet" in refusal(*words, now())

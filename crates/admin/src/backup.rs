@@ -9,13 +9,11 @@ use std::fs::{self, File};
 use std::ops::RangeInclusive;
 use std::os::unix::fs::DirBuilderExt;
 use std::sync::Arc;
-use std::time::{Duration, Instant, UNIX_EPOCH};
+use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, bail, ensure};
 use bytes::BytesMut;
-use meridian_model::{
-    Caveats, Cluster, Date, DateSpan, Edition, LogId, Peer, Position, Region, Shard, StoreKind,
-};
+use meridian_model::{Caveats, Cluster, Date, LogId, Peer, Position, Region, Shard, StoreKind};
 use meridian_protocol::AdminCommand;
 use meridian_protocol::status::{LogCheck, Status, StoreStatus};
 use meridian_server::backups::{ArchiveCopy, ChunkHeader, PULL_PATH, PullRequest, take_frame};
@@ -108,12 +106,11 @@ pub async fn back_up(
         BackupSummary { mixed_after: Some(position), ..last.clone() }.write(location)?;
     }
     let (start, position) = held?.into_inner();
-    // The date may have jumped during the run.
     let caveats = caveats_of(&ClusterStatus::take(cluster).await, end).or(caveats_of(&polled, end));
     let confirmed = confirmed.and_then(|_| {
-        caveats.as_ref().map(drop).context("no gateway has said which times are in doubt")
+        caveats.as_ref().map(drop).context("no gateway has said what the log was restored from")
     });
-    // Some doubts pass, but only a cluster that is known to be current can say so.
+    // Only a cluster that is known to be current can replace what the last run was told.
     let earlier = last.as_ref().filter(|_| confirmed.is_err()).map(|last| last.caveats.clone());
     let summary = BackupSummary {
         cluster: cluster.id(),
@@ -148,22 +145,7 @@ fn caveats_of(polled: &ClusterStatus, end: Position) -> Option<Caveats> {
         Status::Gateway(gateway) if gateway.head >= end => gateway.caveats.clone(),
         _ => None,
     });
-    // Under edition 1 a gateway is told of no spans. Its date is held back while times stand still.
-    let held_back = (polled.cluster.editions().written < Edition::SECOND).then(|| {
-        let span = polled.newest_gateway().and_then(|(_, it)| it.date).zip(polled.time_ahead());
-        let span = span.map(|(after, before)| DateSpan { after, before });
-        Caveats { doubtful_times: span.into_iter().collect(), ..Caveats::default() }
-    });
-    let mut caveats = told.chain(held_back).reduce(Caveats::union)?;
-    // A date that is ahead looks right to its cluster until it goes back, and no run may follow that.
-    let now = Date::ZERO + UNIX_EPOCH.elapsed().unwrap_or_default();
-    let date = polled.newest_gateway().and_then(|(_, it)| it.date);
-    if let Some(date) = date.filter(|date| *date > now + CLOCK_SKEW)
-        && !caveats.doubtful_times.iter().any(|it| it.contains(now))
-    {
-        caveats.doubtful_times.insert(DateSpan { after: Date::ZERO, before: date + CLOCK_SKEW });
-    }
-    Some(caveats)
+    told.reduce(Caveats::union)
 }
 
 fn newest_in_reach(polled: &ClusterStatus) -> Result<(Option<LogId>, Position)> {

@@ -232,7 +232,7 @@ async fn begin_log(
     // A doubt is about the entries that are restored, and not those of the new log.
     let spans = backup.summary.caveats.doubtful_times.iter().filter(|it| it.after <= date);
     let ended = |it: DateSpan| DateSpan { before: it.before.min(date.max(now)), ..it };
-    former.doubtful_times = spans.map(ended).collect();
+    former.doubtful_times = spans.copied().map(ended).collect();
     let recipe = former.recipe(restore);
     let (server, body) = (host_of(cluster, gateway)?, json!({"recipe": recipe}));
     let logged = http::post::<IgnoredAny>(server, "/v1/import", &body, REQUEST_TIMEOUT).await;

@@ -117,6 +117,7 @@ fn status(cluster: &Cluster, index: usize, count: u64) -> NodeStatus {
     let status = match peer {
         Peer::Hub { .. } => Status::Hub(HubStatus {
             time_ahead: None,
+            clock_skew: None,
             logged: None,
             history: Default::default(),
             ids: Default::default(),

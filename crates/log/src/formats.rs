@@ -1,8 +1,9 @@
 //! What this crate encodes, for the tests that hold each format to its version.
 
-use meridian_model::{Edition, Editions, Format, FormatRegistry};
+use meridian_model::{Format, FormatRegistry};
 use meridian_protocol::records::Fold;
 
+use crate::former_doubts::DoubtfulTimes;
 use crate::sequencer::SealedTotals;
 use crate::stripe::StripeState;
 
@@ -10,7 +11,5 @@ pub fn describe_formats(formats: &mut impl FormatRegistry) {
     formats.shape::<StripeState>(Format::Checkpoints, "stripe");
     formats.shape::<SealedTotals>(Format::Checkpoints, "sequencer");
     formats.shape::<Fold>(Format::Checkpoints, "merger");
-    if Editions::in_force().written >= Edition::SECOND {
-        formats.shape::<crate::DoubtfulTimes>(Format::Checkpoints, "doubtful times");
-    }
+    formats.shape::<DoubtfulTimes>(Format::Checkpoints, "doubtful times");
 }

@@ -19,9 +19,9 @@
 mod backlog;
 mod calendar;
 mod clock_quorum;
-mod doubtful_times;
 mod epoch_ends;
 mod formats;
+mod former_doubts;
 mod keys;
 mod layout;
 mod merge_lag;
@@ -33,7 +33,6 @@ mod undecided;
 pub use backlog::BacklogLimiter;
 pub use calendar::Calendar;
 pub use clock_quorum::ClockQuorum;
-pub use doubtful_times::DoubtfulTimes;
 pub use epoch_ends::EpochEnds;
 pub use formats::describe_formats;
 use keys::RecentKeys;

@@ -278,7 +278,7 @@ fn fold_a_million(is_on_credit: bool) -> (Duration, u64) {
         SendIntervals::of(&support::cluster(1)),
         Instant::ZERO,
     );
-    merger.calendar.own = Date::from_micros(1_800_000_000_000_000);
+    merger.calendar.set_own(Instant::ZERO, Date::from_micros(1_800_000_000_000_000));
     let all = BlockNumber(1_000);
     let log = RegionLog { blocks: blocks.committed(), ready: all, limit: Some(all), is_on_credit };
     let mut folds = Vec::new();

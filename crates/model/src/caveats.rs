@@ -4,11 +4,26 @@ use std::collections::BTreeSet;
 
 use serde::{Deserialize, Serialize};
 
-use crate::{DateSpans, Position};
+use crate::{Date, Position};
+
+/// The times between two others.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct DateSpan {
+    pub after: Date,
+    pub before: Date,
+}
+
+impl DateSpan {
+    pub fn contains(self, date: Date) -> bool {
+        self.after < date && date < self.before
+    }
+}
+
+pub type DateSpans = BTreeSet<DateSpan>;
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Caveats {
-    /// These name no position for certain.
+    /// Release 0.3.0 found that these name no position for certain. No later release adds any.
     pub doubtful_times: DateSpans,
     /// The entry of each restore in its history. The position just before one was skipped.
     pub restores: BTreeSet<Position>,
@@ -18,7 +33,7 @@ impl Caveats {
     #[must_use]
     pub fn union(self, other: Self) -> Self {
         Self {
-            doubtful_times: self.doubtful_times.iter().chain(other.doubtful_times.iter()).collect(),
+            doubtful_times: &self.doubtful_times | &other.doubtful_times,
             restores: &self.restores | &other.restores,
         }
     }

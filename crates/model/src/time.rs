@@ -89,6 +89,33 @@ clock! {
     Date
 }
 
+/// An entry is *undated* if no quorum of hubs agreed on the date when it was merged. Its time is then
+/// the last time that they did agree on, rounded up to the last microsecond of its tenth of a second.
+/// No dated entry is given such a time, so whatever keeps an entry's time keeps the mark as well.
+///
+/// Releases up to 0.3.0 gave one in 100,000 folds such a time by chance. Those pass for undated.
+impl Date {
+    const MARK_PERIOD_MICROS: u64 = 100_000;
+
+    /// Whether an entry with this time is undated.
+    pub fn is_undated(self) -> bool {
+        self.0 % Self::MARK_PERIOD_MICROS == Self::MARK_PERIOD_MICROS - 1
+    }
+
+    /// The earliest undated time that is not before this one.
+    #[must_use]
+    pub fn next_undated(self) -> Self {
+        let period_start = self.0 - self.0 % Self::MARK_PERIOD_MICROS;
+        Self(period_start.saturating_add(Self::MARK_PERIOD_MICROS - 1))
+    }
+
+    /// The latest undated time that is before this one, or else the first of 1970.
+    #[must_use]
+    pub fn previous_undated(self) -> Self {
+        Self(self.0.saturating_sub(Self::MARK_PERIOD_MICROS)).next_undated()
+    }
+}
+
 /// RFC 3339, in UTC and with six decimals, so that texts sort as their dates do.
 impl fmt::Display for Date {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {

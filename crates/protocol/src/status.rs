@@ -101,8 +101,10 @@ pub struct HubStatus {
     pub hottest: Vec<Hotspot>,
     pub resources: Vec<ResourceStatus>,
     pub ids: DedupStatus,
-    /// The time at which entries' times stand still, if that is ahead of most hubs' date.
+    /// The time at which entries' times stand still, if they do.
     pub time_ahead: Option<meridian_model::Date>,
+    /// How far its date is, at the least, from a quorum's. `None` if it hears no quorum.
+    pub clock_skew: Option<Duration>,
 }
 
 /// The configuration that the global log has, as of the last fold that a hub knows to be committed.

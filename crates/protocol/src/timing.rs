@@ -13,6 +13,8 @@ pub const BEAT: Duration = Duration::from_millis(10);
 
 /// How often a role tells its peers that it is alive, and how far it has come.
 pub const HEARTBEAT: Duration = Duration::from_millis(100);
+/// Two hubs agree on the date if their clocks may be this close.
+pub const CLOCK_TOLERANCE: Duration = Duration::from_millis(250);
 
 /// After this long a silent peer is avoided, and a silent leader is replaced. It outlasts one lost
 /// heartbeat, or a pause as long, and is most of what a failure costs.

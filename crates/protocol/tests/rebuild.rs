@@ -43,6 +43,7 @@ fn status(peer: Peer, epoch: Epoch, leader: Peer) -> Option<(Peer, Status)> {
     let status = match peer {
         Peer::Hub { .. } => Status::Hub(HubStatus {
             time_ahead: None,
+            clock_skew: None,
             logged: None,
             history: Default::default(),
             ids: Default::default(),

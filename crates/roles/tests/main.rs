@@ -1,5 +1,4 @@
 //! This crate's tests are linked as one program. List each new file or folder here.
 
-mod editions;
 mod gateway;
 mod readiness;

@@ -69,7 +69,7 @@ async fn race(sim: &Sim, scope: Scope, is_scattered: bool, quota_kib: Option<Non
     send_all(sim, region, quota_kib).await;
 }
 
-fn merger_leader(sim: &Sim) -> Option<Peer> {
+pub(crate) fn merger_leader(sim: &Sim) -> Option<Peer> {
     let leader = |peer: Peer| match sim.world().status(peer)? {
         Status::Hub(hub) => hub.merger.leader,
         _ => None,

@@ -128,10 +128,10 @@ impl RegionState {
 
     pub(super) fn doubtful_times(&self) -> impl Iterator<Item = DateSpan> {
         let former = self.former_log.get().into_iter().flat_map(|log| log.doubtful_times.iter());
-        self.dates.doubtful_times.iter().copied().chain(former)
+        self.dates.doubtful_times.iter().chain(former).copied()
     }
 
-    /// Refuses a time at which entries may have been given wrong ones. The doubt may yet pass.
+    /// Refuses a time at which release 0.3.0 may have given entries wrong ones.
     pub(super) fn require_trusted(&self, date: Date) -> Result<(), Error> {
         let Some(span) = self.doubtful_times().find(|it| it.contains(date)) else {
             return Ok(());

@@ -107,6 +107,7 @@ impl Gateway {
                 self.ask(now, task, self.view.head(), plan)
             }
             At::Time(date) => match self.view.date() {
+                Some(newest) if newest.is_undated() => Err(standing_still(newest)),
                 Some(newest) if date > newest + (task.deadline - now) => {
                     Err(too_soon(date, newest))
                 }
@@ -208,6 +209,14 @@ impl Gateway {
 }
 
 /// No other gateway would answer sooner, so this is the kind of refusal that a client waits out.
+fn standing_still(newest: Date) -> Error {
+    let message = format!(
+        "entries' times stand still, since no quorum of hubs agrees on a later date; give a \
+         position, or a time before {newest}"
+    );
+    Error::new(Code::Overloaded, message).retry_after(10 * HEARTBEAT)
+}
+
 fn too_soon(date: Date, newest: Date) -> Error {
     let message = format!("{date} is in the future; the log has reached {newest}");
     Error::new(Code::Overloaded, message).retry_after(date - newest)

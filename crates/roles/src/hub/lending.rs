@@ -173,8 +173,7 @@ impl Hub {
         };
         let is_heavy = !folds.is_empty() || stage.checkpoint_at.is_some_and(|at| now >= at);
         stage.subscribers.live_timeline = self.merger.live_timeline;
-        stage.subscribers.doubted_through = self.merger.group.committed().head().into();
-        stage.subscribers.doubt(&self.merger.doubtful_times, self.cluster.editions().written);
+        stage.subscribers.follow_dates(&self.merger);
         stage.inputs = Some(RunInputs {
             folds,
             metadata: self.region_metadata(now, stage.subscribers.revision),

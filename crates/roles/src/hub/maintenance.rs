@@ -59,7 +59,7 @@ impl Hub {
             None
         };
         self.logs.sequencer.checkpoint(&mut self.disk);
-        self.merger.checkpoint(self.cluster.editions().written, &mut self.disk);
+        self.merger.checkpoint(&mut self.disk);
         let Some(horizon) = horizon else { return };
         let base = FoldNumber::from(self.certifier.verdict_batches().base());
         let passed_on = if Bug::TrimUnpublished.is_planted() { horizon } else { self.passed_on() };

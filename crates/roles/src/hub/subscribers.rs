@@ -8,13 +8,13 @@ use std::time::Duration;
 
 use meridian_certifier::Certifier;
 use meridian_flow::Grant;
-use meridian_log::DoubtfulTimes;
+use meridian_log::Merger;
 use meridian_model::{
-    Cluster, Date, DateSpan, Edition, FoldNumber, HistoryLength, Instant, Outcome, Peer, Position,
-    Region, Timeline,
+    Cluster, Date, DateSpan, FoldNumber, HistoryLength, Instant, Outcome, Peer, Position, Region,
+    Timeline,
 };
 use meridian_protocol::flat::FlatVerdict;
-use meridian_protocol::records::Watermark;
+use meridian_protocol::records::{FoldDates, Watermark};
 use meridian_protocol::timing::HEARTBEAT;
 use meridian_protocol::{
     BootId, CertifierProgress, CorrelationId, DenialReason, Effect, Message, RegionMetadata,
@@ -60,11 +60,11 @@ pub(super) struct GatewaySubscriptions {
     pub(super) has_full_shard: bool,
     /// See [`meridian_log::Merger::live_timeline`].
     pub(super) live_timeline: Option<Timeline>,
-    /// The last fold that the merger has examined for doubts. A certifier that has copied its way past
-    /// that tells gateways no date.
-    pub(super) doubted_through: FoldNumber,
+    /// The last fold that the merger has committed. A certifier that has copied its way past that
+    /// tells gateways no date, since it cannot say whether times stand still.
+    dates_known_through: FoldNumber,
     doubtful_times: Vec<DateSpan>,
-    /// Gateways are told of no later date, so they refuse any later time.
+    /// While times stand still, gateways are told of no later date, so they refuse any later time.
     last_trusted_date: Option<Date>,
     metadata: Option<RegionMetadata>,
     pub(super) revision: (BootId, u64),
@@ -90,15 +90,11 @@ impl GatewaySubscriptions {
         self.transacting = cluster.gateways_for(self.region, true).into_iter().collect();
     }
 
-    /// Edition 1 has no message for spans. There the date is held back instead, while times stand still.
-    pub(super) fn doubt(&mut self, times: &DoubtfulTimes, written: Edition) {
-        self.last_trusted_date = None;
-        if written >= Edition::SECOND {
-            self.doubtful_times = times.spans();
-        } else if let Some(standstill) = times.standstill() {
-            let present = times.spans().into_iter().filter(|it| it.before > standstill.after);
-            self.last_trusted_date = present.map(|it| it.after).min();
-        }
+    pub(super) fn follow_dates(&mut self, merger: &Merger) {
+        self.dates_known_through = merger.group.committed().head().into();
+        self.doubtful_times = merger.doubtful_times.iter().copied().collect();
+        let standing_since = merger.last_committed().dates.0.and_then(FoldDates::standing_since);
+        self.last_trusted_date = standing_since.map(Date::previous_undated);
     }
 
     pub(super) fn has(&self, gateway: u16) -> bool {
@@ -174,7 +170,7 @@ impl GatewaySubscriptions {
         metadata.revision = self.revision;
         let head = certified.head();
         let date = certified.date.min(self.last_trusted_date.or(certified.date));
-        let date = date.filter(|_| head.fold <= self.doubted_through);
+        let date = date.filter(|_| head.fold <= self.dates_known_through);
         let Self { beat, lane, lanes, .. } = *self;
         for (number, subscriber) in &mut self.gateways {
             let gateway = Peer::Gateway { region: self.region, number: *number };

@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 use std::sync::atomic::AtomicU64;
-use std::time::Duration;
+use std::time::{Duration, UNIX_EPOCH};
 
 use meridian_flow::{Resource, ResourceStatus};
 use meridian_model::Peer;
@@ -34,6 +34,8 @@ pub(super) fn register(
         let help = "1 if the node's certificate, or its authority's, has under 30 days left";
         set("certificate_expires_soon", help, secrets.expires_soon.into());
     }
+    let date = UNIX_EPOCH.elapsed().unwrap_or_default().as_secs_f64();
+    gauges.set("date_seconds", "The node's date, since 1970 began", &none, date);
     for role in &status.roles {
         let (labels, depth) = (labels(role.peer), inboxes[&role.peer].depth());
         gauges.set("inbox_depth", "Inputs waiting for a role", &labels, depth as f64);
@@ -83,6 +85,11 @@ impl Gauges {
                     "Entries in the global log, as far as a hub has come",
                     hub.entries.total(),
                 );
+                let help = "1 while new entries are undated";
+                set("times_stand_still", help, hub.time_ahead.is_some().into());
+                let help = "How far a hub's date is, at the least, from those of a quorum";
+                let skew = hub.clock_skew.unwrap_or_default();
+                self.set("clock_skew_seconds", help, &role, skew.as_secs_f64());
             }
             Status::Stripe(stripe) => set("waiting", waiting, stripe.waiting),
             Status::Gateway(gateway) => {

@@ -1,9 +1,14 @@
 //! Turns a time into a position, exactly and however long ago it was.
 //!
-//! It has a mark for every dated fold that took a position, whichever shards that wrote to. So any
-//! shard can answer for the whole log. A save writes its marks as one file, together with those of
-//! the newest files that are not much larger, so the files are few and a lookup reads one.
+//! It has a mark for every fold that has a time and took a position, whichever shards that wrote to.
+//! So any shard can answer for the whole log. A save writes its marks as one file, together with those
+//! of the newest files that are not much larger, so the files are few and a lookup reads one.
+//!
+//! After an [undated](Date::is_undated) mark, no time is answered until the next dated one. So the
+//! first dated fold has a mark even if it took no position, which then repeats the last one. Marks
+//! are copied by position, so a copy may lack that mark, and refuse times until the next entry's.
 
+use meridian_model::query::UndatedSpan;
 use meridian_model::{Date, Position, codec};
 use serde::{Deserialize, Serialize};
 
@@ -33,9 +38,12 @@ pub(super) struct DateFile {
     marks: usize,
 }
 
+/// The last position that was merged by some time. It is `None` if every mark is later.
+pub(super) type PositionAtTime = std::result::Result<Option<Position>, UndatedSpan>;
+
 /// `None` if all of `marks` are later than `date`.
-pub(super) fn position_among(marks: &[DateMark], date: Date) -> Option<Position> {
-    marks[..marks.partition_point(|mark| mark.0 <= date)].last().map(|mark| mark.1)
+fn last_mark_by(marks: &[DateMark], date: Date) -> Option<DateMark> {
+    marks[..marks.partition_point(|mark| mark.0 <= date)].last().copied()
 }
 
 impl DateIndex {
@@ -50,6 +58,22 @@ impl DateIndex {
         max_marks: usize,
         mut marks: Vec<DateMark>,
     ) -> Result<()> {
+        // A mark that repeats a position stays in one file with the mark before it.
+        let repeats =
+            |it: &mut DateFile| marks.first().map(|mark| mark.1) == Some(it.last_position);
+        if let Some(earlier) = self.0.pop_if(repeats) {
+            match earlier.read(blobs) {
+                Ok(read) if read.last().is_some_and(|mark| mark.0.is_undated()) => {
+                    marks.splice(..0, read);
+                }
+                Ok(_) | Err(StoreError::Unreadable(_)) => {
+                    self.0.push(earlier);
+                    marks.remove(0);
+                }
+                Err(error) => return Err(error),
+            }
+        }
+        marks.dedup_by(|mark, before| mark.1 == before.1 && !before.0.is_undated());
         let Some(&(_, last_position)) = marks.last() else { return Ok(()) };
         while let Some(earlier) =
             self.0.pop_if(|it| it.marks <= 2 * marks.len() && it.marks + marks.len() <= max_marks)
@@ -75,17 +99,34 @@ impl DateIndex {
         Ok(())
     }
 
-    /// The last position that was merged at or before `date`, of those that it has.
+    /// It goes by its own marks, and by the `unsaved` ones that follow them.
     pub(super) fn position_at(
         &self,
         blobs: &dyn BlobStore,
+        unsaved: &[DateMark],
         date: Date,
-    ) -> Result<Option<Position>> {
-        let Some(file) = self.file_at(date) else { return Ok(None) };
-        Ok(position_among(&file.read(blobs)?, date))
+    ) -> Result<PositionAtTime> {
+        let mut last_read = (None, Vec::new());
+        let mut mark_by = |date| -> Result<Option<DateMark>> {
+            let (found, file) = (last_mark_by(unsaved, date), self.file_at(date));
+            let (None, Some(file)) = (found, file) else { return Ok(found) };
+            if last_read.0 != Some(&file.file.path) {
+                last_read = (Some(&file.file.path), file.read(blobs)?);
+            }
+            Ok(last_mark_by(&last_read.1, date))
+        };
+        // An undated time has been rounded up, so its entries may have been merged by `date` too.
+        let rounded_up = mark_by(date.next_undated())?.filter(|mark| mark.0.is_undated());
+        Ok(match rounded_up.or(mark_by(date)?) {
+            Some((time, through)) if time.is_undated() => {
+                let before = mark_by(Date::from_micros(time.as_micros() - 1))?;
+                Err(UndatedSpan { after: before.map_or(Position::ZERO, |mark| mark.1), through })
+            }
+            found => Ok(found.map(|mark| mark.1)),
+        })
     }
 
-    /// The last position that is at least this old, or else 0.
+    /// The last position that is known to be at least this old, or else 0.
     pub(super) fn aged_through(
         &self,
         blobs: &dyn BlobStore,
@@ -93,7 +134,8 @@ impl DateIndex {
         age: std::time::Duration,
     ) -> Result<Position> {
         let date = Date::ZERO + (now - Date::ZERO).saturating_sub(age);
-        Ok(self.position_at(blobs, date)?.unwrap_or_default())
+        let found = self.position_at(blobs, &[], date)?;
+        Ok(found.map_or_else(|undated| undated.after, Option::unwrap_or_default))
     }
 
     /// What a query is charged for that.

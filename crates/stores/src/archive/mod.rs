@@ -64,8 +64,8 @@ pub(crate) use folder::LocalBlobStore;
 use folder::SharedPriority;
 use meridian_model::query::{Query, QueryAnswer, QueryError};
 use meridian_model::{
-    Buckets, Date, FoldNumber, Format, FormatRegistry, LogTime, Name, Position, RestoredHistory,
-    StoreKind, Write, codec,
+    Buckets, Date, Edition, Editions, FoldNumber, Format, FormatRegistry, LogTime, Name, Position,
+    RestoredHistory, StoreKind, Write, codec,
 };
 use meridian_protocol::records::{FeedBatch, Watermark};
 use meridian_storage::volume::{FileSystem, Volume, WritePriority};
@@ -159,6 +159,19 @@ impl ArchiveState {
         // A compaction follows each save, and tries the pages again.
         let wants_save = !saved.is_whole();
         Self { saved, current, wants_save, applied, time, save_began: time, ..Self::default() }
+    }
+
+    /// Marks a fold that took a position, or that may end an undated span.
+    fn note_date(&mut self, batch: &FeedBatch) {
+        let Some(date) = batch.date else { return };
+        let last = std::mem::replace(&mut self.date, date);
+        // The last date is zero after a restart. The next save drops a mark that ends no span.
+        let may_end_span = (last.is_undated() || last == Date::ZERO) && !date.is_undated();
+        let has_marks = !self.unsaved_dates.is_empty() || !self.saved.dates.0.is_empty();
+        if batch.through > batch.after || (may_end_span && has_marks) {
+            self.unsaved_dates.push((date, batch.through));
+            self.unsaved_bytes += size_of::<DateMark>();
+        }
     }
 }
 
@@ -431,12 +444,8 @@ impl Store for Archive {
             }
             live.applied = assert_follows(live.applied, first + nth, batch);
             live.time = live.time.max(batch.time);
-            live.date = batch.date.unwrap_or(live.date);
             live.written = batch.entries.last().map(|_| live.time).or(live.written);
-            if let Some(date) = batch.date.filter(|_| batch.through > batch.after) {
-                live.unsaved_dates.push((date, batch.through));
-                live.unsaved_bytes += size_of::<DateMark>();
-            }
+            live.note_date(batch);
             let writes = writes_of(batch, &self.spec.regions);
             live.unsaved_bytes += live.unsaved.extend(writes, &mut live.spares);
             self.pace_writes(live, self.spec.tuning.save_bytes / 2);
@@ -503,12 +512,8 @@ impl Store for Archive {
         let catalog = live.current.clone().filter(|_| at <= live.applied.position);
         let (catalog, unsaved) = (catalog.ok_or(QueryError::Unavailable)?, live.unsaved.clone());
         catalog.require_whole()?;
-        if let Query::PositionAt(date) = *query
-            && let Some(position) = date_index::position_among(&live.unsaved_dates, date)
-            && position >= catalog.forgotten.through
-        {
-            return Ok(QueryAnswer::Position(Some(position)));
-        }
+        let is_about_time = matches!(query, Query::PositionAt(_));
+        let unsaved_dates = if is_about_time { live.unsaved_dates.clone() } else { Vec::new() };
         let (oldest, newest) = (catalog.forgotten.through, live.applied.position);
         drop(live);
         let gone = Err(QueryError::TooOld { oldest, newest }.into());
@@ -518,11 +523,18 @@ impl Store for Archive {
             _ if at < oldest => gone,
             Query::Digest { floors, .. } if floors.changes_after < oldest => gone,
             Query::PositionAt(date) => {
-                meter.spend(snapshot.catalog.dates.work_at(*date))?;
-                match snapshot.catalog.dates.position_at(blobs, *date)? {
+                let dates = &snapshot.catalog.dates;
+                if unsaved_dates.first().is_none_or(|mark| *date < mark.0) {
+                    meter.spend(dates.work_at(*date))?;
+                }
+                match dates.position_at(blobs, &unsaved_dates, *date)? {
                     // The marks that followed an earlier one may have been forgotten.
-                    found if found.unwrap_or_default() < oldest => gone,
-                    found => Ok(QueryAnswer::Position(found)),
+                    Ok(found) if found.unwrap_or_default() < oldest => gone,
+                    Err(span) if span.through < oldest => gone,
+                    Err(span) if Editions::in_force().written >= Edition::THIRD => {
+                        Ok(QueryAnswer::Undated(span))
+                    }
+                    found => Ok(QueryAnswer::Position(found.unwrap_or_default())),
                 }
             }
             Query::History { entity, after, limit } => snapshot.history(entity, *after, *limit),

@@ -5,6 +5,7 @@ use std::fs;
 use std::ops::Range;
 
 use bytes::Bytes;
+use meridian_model::query::UndatedSpan;
 use meridian_model::query::{Change, EntityState};
 use meridian_model::{Date, StoreKind, ValueRef};
 use meridian_storage::volume::sim_volume::{SimVolume, VolumeState};
@@ -181,6 +182,53 @@ fn every_time_has_its_position_in_a_few_files_and_in_a_copy_that_was_seeded_in_s
                 Ok(QueryAnswer::Position(expected))
             );
         }
+    }
+}
+
+#[test]
+fn an_undated_span_is_refused_until_the_next_dated_fold_wherever_the_archive_restarts() {
+    // The third and fourth folds are undated, and the fifth takes no position.
+    let folds = [
+        (1_000_000, 1),
+        (2_050_000, 2),
+        (2_099_999, 3),
+        (2_099_999, 4),
+        (7_000_000, 4),
+        (9_000_000, 5),
+    ];
+    let undated = QueryAnswer::Undated(UndatedSpan { after: Position(2), through: Position(4) });
+    let dated = |position| QueryAnswer::Position(Some(Position(position)));
+    let expected = [
+        (1_999_999, dated(1)),
+        (2_060_000, undated.clone()),
+        (6_999_999, undated),
+        (7_000_000, dated(4)),
+        (9_000_000, dated(5)),
+    ];
+    for restart_after in 1..=folds.len() as u64 {
+        let disk = MemoryDisk::default();
+        let mut archive = open(&disk).unwrap();
+        for (fold, (micros, through)) in (1..).zip(folds) {
+            let (after, date) = (archive.applied().position, Some(Date::from_micros(micros)));
+            let batch =
+                FeedBatch { after, through: Position(through), date, ..FeedBatch::default() };
+            archive.apply(FoldNumber(fold), &[batch]).unwrap();
+            if fold == restart_after {
+                archive.save().unwrap();
+                archive = open(&disk).unwrap();
+            }
+        }
+        let check = |archive: &dyn Store| {
+            for (micros, answer) in &expected {
+                let query = Query::PositionAt(Date::from_micros(*micros));
+                assert_eq!(archive.answer(Position(5), &query).as_ref(), Ok(answer), "at {micros}");
+            }
+        };
+        check(&archive);
+        archive.save().unwrap();
+        let sibling = open(&MemoryDisk::default()).unwrap();
+        restore(&sibling, &mut *archive.checkpoint().unwrap().unwrap());
+        check(&sibling);
     }
 }
 

@@ -295,7 +295,7 @@ impl ArchiveRestore {
     ) -> Result<()> {
         self.chunks += 1;
         if !marks.is_sorted_by_key(|(_, position)| position)
-            || marks.first().is_none_or(|it| it.1 <= self.catalog.dates.last_position())
+            || marks.first().is_none_or(|it| it.1 < self.catalog.dates.last_position())
         {
             return Err(BadCheckpoint);
         }

@@ -61,8 +61,8 @@ impl ReplayedHistory {
         }
         all.rows.sort_by(|one, next| (one.0, &one.1.entity).cmp(&(next.0, &next.1.entity)));
         all.sources.sort_by_key(|(position, _)| *position);
-        all.dates.sort_by_key(|(_, position)| *position);
-        all.dates.dedup_by_key(|(_, position)| *position);
+        all.dates.sort_by_key(|(date, position)| (*position, *date));
+        all.dates.dedup();
         all
     }
 

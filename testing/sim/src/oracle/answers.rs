@@ -277,6 +277,7 @@ impl Oracle {
         let floor = match at {
             At::Exactly(wanted) => return assert_eq!(position, wanted, "the position of {call:?}"),
             At::Time(date) => {
+                self.times.check_read(date, position);
                 let wanted = self.log.position_at(date);
                 return assert_eq!(Some(position), wanted, "the wrong position for {call:?}");
             }

@@ -17,6 +17,7 @@ use serde::de::DeserializeOwned;
 
 use super::Oracle;
 use super::records::{FinalRecords, GlobalTapeId};
+use super::times::TrueTimes;
 
 #[derive(Debug)]
 pub(super) enum LogPosition {
@@ -118,7 +119,12 @@ impl GlobalLog {
     }
 
     /// Returns the last block of each regional log that the fold closes.
-    pub(super) fn fold_is_final(&mut self, records: &FinalRecords, number: Index) -> Vec<BlockId> {
+    pub(super) fn fold_is_final(
+        &mut self,
+        records: &FinalRecords,
+        number: Index,
+        times: &mut TrueTimes,
+    ) -> Vec<BlockId> {
         assert_eq!(number, self.fold.next(), "folds become final in order");
         self.fold = number;
         let fold: Fold = self.durable(records, (TapeId::Folds, None), number);
@@ -137,6 +143,7 @@ impl GlobalLog {
             assert!(folded <= last, "fold {number} takes r{region} back from {folded} to {last}");
             for index in (folded.0 + 1..=last.0).map(Index) {
                 let block: Block = self.durable(records, (TapeId::Blocks(origin), None), index);
+                times.block_is_folded(BlockId { origin, number: index.into() });
                 for growth in &block.growth {
                     let writes = self.writes(records, origin, growth);
                     items.extend(
@@ -148,8 +155,13 @@ impl GlobalLog {
         }
         let place = |(region, item)| (self.append(fold.timeline, &item), region, item);
         let items: Vec<_> = items.into_iter().map(place).collect();
-        let proposed = fold.dates.0.map(|dates| dates.proposed);
-        let date = proposed.map(|proposed| proposed.max(self.date().unwrap_or_default()));
+        let date = fold.dates.0.map(|dates| {
+            let latest = dates.proposed.max(self.date().unwrap_or_default());
+            if dates.merged.is_undated() { latest.next_undated() } else { latest }
+        });
+        if let Some(date) = date.filter(|_| !items.is_empty()) {
+            times.fold_is_final(date, self.head);
+        }
         assert!(date.is_some() || items.is_empty(), "the entries of fold {number} have no time");
         self.dates.extend(date.map(|date| (date, self.head, !items.is_empty())));
         self.uncertified.push_back(FoldSpan { time: self.time, date, items });

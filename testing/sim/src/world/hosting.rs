@@ -277,6 +277,7 @@ impl World {
         let shown = self.volatile(pid).shown.entry(tape).or_default();
         if *shown < through {
             let after = std::mem::replace(shown, through);
+            self.oracle.times.now = super::process::FIRST_DATE + self.now();
             let process = &self.processes[pid];
             for (index, data) in process.tapes.written(tape, after, through) {
                 self.oracle.committed(process.peer, tape, index, &data);

@@ -143,10 +143,11 @@ impl World {
         self.arrive(self.pid(peer), ProcessInput::Input(Input::DateStepped(step)));
     }
 
-    /// See [`SimProcess::first_date`].
+    /// See [`SimProcess::first_date`]. The oracle no longer expects true times, unless it is told to.
     #[cfg(test)]
     pub(crate) fn set_first_date(&mut self, peer: Peer, date: meridian_model::Date) {
         self.process(peer).first_date = date;
+        self.oracle.times.tolerance = None;
     }
 
     /// Gives it a message that has been on its way for long.

@@ -167,7 +167,8 @@ impl Backup {
                 span.before
             );
         }
-        let found = self.shards[0].read_dates(|dates, blobs| dates.position_at(blobs, date))?;
+        let found =
+            self.shards[0].read_dates(|dates, blobs| dates.position_at(blobs, &[], date))??;
         let found = found.with_context(|| format!("the backup has no entry as early as {date}"))?;
         Ok(found.min(self.summary.position))
     }
