@@ -41,6 +41,7 @@ Triples are east / central / west, in ms. The least that physics allows a commit
 - [replay](replay.md): stores are rebuilt from the archive, which is also how old data opens.
 - [growing-formats](growing-formats.md): how a record gains a field without changing an old log.
 - [times](times.md): an entry's time, and the position at a time.
+- [dated-by-a-quorum](dated-by-a-quorum.md): a fold is dated only if a quorum agrees, and nothing guesses about past dates.
 - [a-return-under-load](a-return-under-load.md): bounded catch-up, steadier leadership, and no repeated verdicts.
 - [check-of-the-right-answers](check-of-the-right-answers.md): the independent check of all that.
 - [cost-of-right-answers](cost-of-right-answers.md): what those cost together, in cores and waits.
