@@ -74,6 +74,7 @@ pub(super) fn survey(
     if let Some(name) = options.ignored.iter().find(|name| !columns.contains(*name)) {
         bail!("no file has a column {name:?} for --ignore; there are {}", listed(&columns));
     }
+    survey.check_options_apply(&sources)?;
     let types = survey.settle_types()?;
     for Source { format, shared, .. } in &mut sources {
         if let FileFormat::Csv(file) = format {
@@ -159,6 +160,23 @@ impl Survey<'_> {
             self.note("in JSON Lines and Parquet, --null applies only to the key".into());
         }
         Ok(Source { path: path.into(), format, shared })
+    }
+
+    /// An option that no file has a use for was probably meant for other files.
+    fn check_options_apply(&self, sources: &[Source]) -> Result<()> {
+        let ImportOptions { encoding, decimal, header_line, quotes, .. } = self.options;
+        let has_csv = sources.iter().any(|it| matches!(it.format, FileFormat::Csv(_)));
+        let has_text = sources.iter().any(|it| !matches!(it.format, FileFormat::Parquet));
+        for (option, is_given, applies) in [
+            ("--encoding", encoding.is_some(), has_text),
+            // It also applies to the values in folders' names.
+            ("--decimal", decimal.is_some(), has_csv || !self.untyped.is_empty()),
+            ("--header-line", header_line.is_some(), has_csv),
+            ("--quotes", quotes.is_some(), has_csv),
+        ] {
+            ensure!(applies || !is_given, "{option} applies to none of these files; leave it out");
+        }
+        Ok(())
     }
 
     fn settle_types(&mut self) -> Result<IndexMap<String, ColumnType>> {

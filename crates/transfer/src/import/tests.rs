@@ -322,3 +322,12 @@ fn numbers_that_are_all_kept_as_text_have_a_note() {
         assert!(csv(format!("id;n\na;{cell}\n"))[0].starts_with(r#"note: column "n" is kept"#));
     }
 }
+
+#[test]
+fn an_option_for_csv_is_refused_if_no_file_is_csv() {
+    let options = ImportOptions { header_line: Some(1), ..Default::default() };
+    let lines: (&str, &[u8]) = ("a.jsonl", br#"{"id": "a", "n": 1}"#);
+    let said = read_with(options.clone(), &[lines]);
+    assert_eq!(said, ["--header-line applies to none of these files; leave it out"]);
+    assert_eq!(read_with(options, &[lines, ("b.csv", b"id,n\nb,2\n")]).len(), 2);
+}
