@@ -144,6 +144,8 @@ Triples are east / central / west, in ms. The least that physics allows a commit
 - [long-verify](long-verify.md): a `verify` that outlasts its calls.
 - [query-budgets](query-budgets.md): a query is tried cheaply first, and costly ones wait only for each other.
 - [large-entities](large-entities.md): no limit on an entity's size, and a row for each attribute of a large one.
+- [postgres-tls](postgres-tls.md): TLS to PostgreSQL is the default, and OpenSSL judges the certificates.
+- [postgres-subscribers](postgres-subscribers.md): a logical subscriber checks its own rows.
 - [postgres-replica](postgres-replica.md): PostgreSQL as a store. *It superseded a follower of the stream.*
 - [archive-on-s3](archive-on-s3.md): how a bucket differs from a disk.
 
@@ -171,6 +173,8 @@ Triples are east / central / west, in ms. The least that physics allows a commit
 - [planner](planner.md): one layout, and costs that are fitted to runs.
 
 ## Clients and operators
+- [unread-logs](unread-logs.md): a node drops log lines, and never waits for their reader.
+- [sparse-parquet](sparse-parquet.md): importing Parquet skips the nulls.
 - [client-transport](client-transport.md): a session on an upgraded connection. *Protobuf on it is superseded by cost-of-a-call.*
 - [many-writes](many-writes.md): one call, taken apart at the front door, with an id for each write.
 - [client-resends](client-resends.md): telling a slow gateway from a stopped one.
