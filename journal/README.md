@@ -61,6 +61,7 @@ Triples are east / central / west, in ms. The least that physics allows a commit
 - [live-change](live-change.md): where the configuration is decided, and how roles move.
 - [backup-and-restore](backup-and-restore.md), [former-log](former-log.md), [retention](retention.md), [import-and-export](import-and-export.md), [two-readings](two-readings.md): a user's own data.
 - [old-copies-on-s3](old-copies-on-s3.md), [s3-requests](s3-requests.md): deleting what a move leaves in a bucket; refused deletes, slow links and throttling.
+- [small-objects-in-backups](small-objects-in-backups.md): why a backup joins small objects, with its round trips before and after.
 - [check-of-changes-and-copies](check-of-changes-and-copies.md): the independent check of all that.
 - [rejoin-from-a-checkpoint](rejoin-from-a-checkpoint.md): a hub that was long away skips the verdicts that it missed.
 - [index-flush](index-flush.md): the index flushes beside its applies.

@@ -223,6 +223,9 @@ def test_a_backup_on_s3_copies_only_what_it_lacks_after_a_kill(
         env = s3.env | {"AWS_ENDPOINT": f"http://{proxy.address}"}
         for _ in range(4):
             changer(old, None, [])()
+            # Smaller objects would be joined into one.
+            for _ in range(3):
+                old.client().write(update("bulk").set(bytes=os.urandom(1 << 20)))
             old.run("backup", "--to", tmp_path / "makes-a-save")
         words = "backup", "--to", url, "--cluster", old.file
         first = Process([BINARY, *words], tmp_path / "first.log", env=env)

@@ -17,7 +17,7 @@ use serde::{Deserialize, Serialize};
 use super::FORMAT;
 use super::blob_store::{BlobStore, damaged};
 use super::date_index::DateIndex;
-use super::file::FileRef;
+use super::file::{FileRef, read_each};
 use super::names::AttributeBits;
 use super::object::{ObjectMeta, WritesChecksum};
 use super::object_writer::ObjectWriter;
@@ -42,6 +42,10 @@ pub(super) struct ArchiveSizes {
     pub(super) date_marks: usize,
     /// The names in one look for late arrivals. S3 gives a thousand for one request.
     pub(super) listed_names: usize,
+    /// A backup and a restore join objects that are smaller than this, since each costs round trips.
+    pub(super) small_object_bytes: u64,
+    /// The memory that the writes of one joined object may take.
+    pub(super) joined_bytes: usize,
 }
 
 impl ArchiveSizes {
@@ -53,6 +57,8 @@ impl ArchiveSizes {
             page_objects: (save_bytes >> 11).clamp(2, 256),
             date_marks: (save_bytes >> 4).min(1 << 20),
             listed_names: (save_bytes >> 9).clamp(8, 1_000),
+            small_object_bytes: (save_bytes / 32) as u64,
+            joined_bytes: save_bytes / 2,
         }
     }
 }
@@ -154,10 +160,9 @@ pub(super) struct ManifestPage {
 
 fn objects_in(blobs: &dyn BlobStore, pages: &[FileRef]) -> Result<Vec<Arc<ObjectMeta>>> {
     let mut objects = Vec::new();
-    for file in pages {
-        let page = file.read_next(blobs, &mut FileRef::default(), usize::MAX)?;
+    for (file, page) in pages.iter().zip(read_each(blobs, pages)) {
         let page: ManifestPage =
-            serde_json::from_slice(&page).map_err(|why| damaged(&file.path, why))?;
+            serde_json::from_slice(&page?).map_err(|why| damaged(&file.path, why))?;
         objects.extend(page.objects);
     }
     Ok(objects)

@@ -3,6 +3,7 @@
 use std::ops::Range;
 
 use bytes::Bytes;
+use itertools::Itertools;
 use meridian_model::codec;
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
@@ -11,6 +12,9 @@ use xxhash_rust::xxh3::xxh3_64;
 use super::FORMAT;
 use super::blob_store::{BlobStore, damaged};
 use crate::{Result, ScrubThrottle};
+
+/// The most files that [`read_each`] reads in one round trip.
+const FILES_AT_ONCE: usize = 64;
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub(super) struct FileRef {
@@ -69,10 +73,15 @@ impl FileRef {
         let end = self.bytes.min(seen.bytes.saturating_add(max_bytes as u64));
         let piece = blobs.read(&self.path, seen.bytes..end)?;
         seen.extend(&piece);
-        if end == self.bytes && seen.crc32c != self.crc32c {
-            return Err(damaged(&self.path, "its checksum does not match"));
+        if end == self.bytes {
+            self.require_checksum(seen.crc32c)?;
         }
         Ok(piece)
+    }
+
+    fn require_checksum(&self, found: u32) -> Result<()> {
+        let mismatch = || damaged(&self.path, "its checksum does not match");
+        (found == self.crc32c).then_some(()).ok_or_else(mismatch)
     }
 
     /// Returns false if `throttle` stopped the scrub.
@@ -85,4 +94,28 @@ impl FileRef {
         }
         Ok(true)
     }
+}
+
+/// Each file's bytes in turn, once their checksum has been verified. Small files are read ahead, together,
+/// so that the round trips follow the bytes and not the count of files.
+pub(super) fn read_each<'a>(
+    blobs: &dyn BlobStore,
+    files: impl IntoIterator<Item = &'a FileRef>,
+) -> impl Iterator<Item = Result<Bytes>> {
+    let windows = files.into_iter().peekable().batching(move |files| {
+        let mut window = vec![files.next()?];
+        let mut room = (blobs.sequential_bytes() as u64).saturating_sub(window[0].bytes);
+        while window.len() < FILES_AT_ONCE
+            && let Some(file) = files.next_if(|it| it.bytes <= room)
+        {
+            room -= file.bytes;
+            window.push(file);
+        }
+        let parts = Vec::from_iter(window.iter().map(|it| (&*it.path, 0..it.bytes)));
+        Some(window.into_iter().zip(blobs.read_many(&parts)))
+    });
+    windows.flatten().map(|(file, bytes)| {
+        let bytes = bytes?;
+        file.require_checksum(crc32c::crc32c(&bytes)).map(|()| bytes)
+    })
 }

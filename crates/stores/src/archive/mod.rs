@@ -365,6 +365,11 @@ impl Archive {
         Some(ArchiveExport::whole(&self.blobs, self.saved_catalog()?, self.spec.tuning.chunk_bytes))
     }
 
+    fn export_after(&self, after: Position, is_inside_base: bool) -> Result<Option<ArchiveExport>> {
+        let export = self.export().filter(|export| export.mark().position >= after);
+        export.map(|export| export.after(after, is_inside_base, self.sizes)).transpose()
+    }
+
     /// `prefix` is what the donor has left out.
     fn begin_restore(
         &self,
@@ -555,7 +560,7 @@ impl Store for Archive {
     }
 
     fn checkpoint_after(&self, after: Position) -> Result<Option<Box<dyn Checkpoint>>> {
-        self.backup_after(after, false)
+        Ok(self.export_after(after, false)?.map(|export| Box::new(export) as _))
     }
 
     fn backup_after(
@@ -563,10 +568,8 @@ impl Store for Archive {
         after: Position,
         is_inside_base: bool,
     ) -> Result<Option<Box<dyn Checkpoint>>> {
-        let export = self.export().filter(|export| export.mark().position >= after);
-        export
-            .map(|export| Ok(Box::new(export.after(after, is_inside_base, self.sizes)?) as _))
-            .transpose()
+        let export = self.export_after(after, is_inside_base)?;
+        Ok(export.map(|export| Box::new(export.joining_small_objects(self.sizes)) as _))
     }
 
     fn replay_after(

@@ -4,6 +4,8 @@
 //! recipient's. The rest go byte for byte, and the recipient numbers and indexes their row groups.
 //! Each object carries the watermark of its save, so the recipient is a sound, lagging copy after
 //! each one. Any sibling can go on from there.
+//!
+//! For a backup, the donor also joins small objects into one, since the recipient commits each.
 
 use std::collections::VecDeque;
 use std::sync::Arc;
@@ -19,7 +21,7 @@ use super::catalog::{ArchiveSizes, Catalog};
 use super::columns::ArchiveRow;
 use super::compaction::TierMerges;
 use super::date_index::DateMark;
-use super::file::FileRef;
+use super::file::{FileRef, read_each};
 use super::names::AttributeMask;
 use super::object::{ObjectMeta, RowGroupMeta, WritesChecksum};
 use super::object_writer::ObjectWriter;
@@ -31,6 +33,9 @@ use crate::{Checkpoint, Chunk, MemoryDisk, Result};
 
 /// An object is held in memory while it is indexed. No save is nearly this large.
 const OBJECT_BYTES: u64 = 1 << 30;
+
+/// The most objects that are joined into one. The recipient hears nothing while they are read.
+const MOST_JOINED: usize = 1_024;
 
 /// A chunk's contents, after its number.
 #[derive(Serialize, Deserialize)]
@@ -75,6 +80,8 @@ pub(super) struct ArchiveExport {
     chunks: u64,
     /// The size and checksum of what has been read of the current object, and what of that is unsent.
     read: (FileRef, Bytes),
+    /// `None` unless small objects are joined.
+    joining: Option<ArchiveSizes>,
 }
 
 impl ArchiveExport {
@@ -89,7 +96,43 @@ impl ArchiveExport {
         begin
             .extend((forgotten != Forgotten::default()).then_some(ChunkBody::Forgotten(forgotten)));
         let (blobs, dates) = (Arc::clone(blobs), Default::default());
-        Self { catalog, blobs, begin, dates, unsent, chunk_bytes, chunks: 0, read }
+        Self { catalog, blobs, begin, dates, unsent, chunk_bytes, chunks: 0, read, joining: None }
+    }
+
+    /// A sibling must not be sent joined objects, since a retention deletes only whole ones.
+    pub(super) fn joining_small_objects(self, sizes: ArchiveSizes) -> Self {
+        Self { joining: Some(sizes), ..self }
+    }
+
+    /// Replaces the next objects by one in memory, if several in a row are small. They are all of one
+    /// timeline, so the recipient still learns the last write of each.
+    fn join_next_objects(&mut self, sizes: ArchiveSizes) -> Result<()> {
+        let Some((first, _)) = self.unsent.front() else { return Ok(()) };
+        let joinable = self.unsent.iter().take(MOST_JOINED).take_while(|(object, blobs)| {
+            Arc::ptr_eq(blobs, &self.blobs)
+                && object.file.bytes < sizes.small_object_bytes
+                && object.first_position > self.catalog.forgotten.through
+                && object.saved.0.hash.timeline == first.saved.0.hash.timeline
+        });
+        let joinable = Vec::from_iter(joinable.map(|(object, _)| Arc::clone(object)));
+        if joinable.len() < 2 {
+            return Ok(());
+        }
+        let (mut writes, mut memory, mut count) = (WriteBuffer::default(), 0, 0);
+        let files = read_each(&*self.blobs, joinable.iter().map(|object| &object.file));
+        for (object, file) in joinable.iter().zip(files) {
+            for (group, bytes) in object.split(file?)? {
+                object.scan((&group, bytes), "", None, |row| memory += writes.push(row))?;
+            }
+            count += 1;
+            if memory >= sizes.joined_bytes {
+                break;
+            }
+        }
+        let joined = in_memory(&writes, &joinable[count - 1], sizes)?;
+        self.unsent.drain(..count);
+        self.unsent.push_front(joined);
+        Ok(())
     }
 
     /// Leaves out the writes through `after`, unless that is 0: an import may yet be undone there.
@@ -142,6 +185,9 @@ impl ArchiveExport {
         if let Some(begin) = self.begin.pop_front() {
             return Ok(begin);
         }
+        if let Some(sizes) = self.joining {
+            self.join_next_objects(sizes)?;
+        }
         let dates = self.next_dates()?;
         if !dates.is_empty() {
             return Ok(ChunkBody::Dates(dates));
@@ -179,10 +225,19 @@ fn cut(
             }
         })?;
     }
-    let (rest, bytes) = ObjectWriter::in_memory(&later, sizes)?.expect("its last write is later");
+    in_memory(&later, object, sizes)
+}
+
+/// An object of `writes`, which end with those of `last`, and so have its watermark.
+fn in_memory(
+    writes: &WriteBuffer,
+    last: &ObjectMeta,
+    sizes: ArchiveSizes,
+) -> Result<(Arc<ObjectMeta>, Arc<dyn BlobStore>)> {
+    let (object, bytes) = ObjectWriter::in_memory(writes, sizes)?.expect("it has a last write");
     let memory = MemoryDisk::default();
-    memory.set_file(&rest.file.path, Some(bytes))?;
-    Ok((ObjectMeta { saved: object.saved, ..rest }.into(), Arc::new(memory)))
+    memory.set_file(&object.file.path, Some(bytes))?;
+    Ok((ObjectMeta { saved: last.saved, ..object }.into(), Arc::new(memory)))
 }
 
 impl Checkpoint for ArchiveExport {

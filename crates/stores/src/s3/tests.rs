@@ -5,7 +5,7 @@ use std::sync::Mutex;
 use async_trait::async_trait;
 use futures_util::stream::{BoxStream, StreamExt};
 use meridian_model::query::{Query, QueryAnswer};
-use meridian_model::{LogTime, StoreKind, ValueRef};
+use meridian_model::{Attributes, Buckets, LogTime, StoreKind, ValueRef};
 use object_store::memory::InMemory;
 use object_store::{
     CopyOptions, GetOptions, GetResult, ListResult, MultipartUpload, ObjectMeta,
@@ -13,7 +13,11 @@ use object_store::{
 };
 
 use super::*;
-use crate::{AnswerError, AnswerResult, MANIFEST, SaveUrgency, Store, Tuning, common, lock};
+use crate::backup::{Backup, BackupSummary, Location, ShardWriter};
+use crate::{
+    AnswerError, AnswerResult, MANIFEST, Medium, MemoryDisk, SaveUrgency, Store, StoreSpec, Tuning,
+    common, lock,
+};
 
 #[derive(Debug, Default)]
 struct FaultyServer {
@@ -27,6 +31,7 @@ struct FaultyServer {
     refused_deletes: Mutex<Option<usize>>,
     /// The reads in flight, and how often one has begun with no other in flight.
     reads: Mutex<(usize, usize)>,
+    puts: Mutex<usize>,
 }
 
 impl fmt::Display for FaultyServer {
@@ -38,6 +43,7 @@ impl fmt::Display for FaultyServer {
 #[async_trait]
 impl ObjectStore for FaultyServer {
     async fn put_opts(&self, at: &Path, bytes: PutPayload, how: PutOptions) -> Result<PutResult> {
+        *lock(&self.puts) += 1;
         self.files.put_opts(at, bytes, how).await
     }
 
@@ -421,4 +427,60 @@ fn files_that_other_programs_have_put_in_an_archive_are_left_alone() {
     save(&*open(&server.folder()), 9).unwrap();
     assert_intact(&server.folder(), 9);
     assert!(strays.iter().all(|path| paths_in(&server).contains(path)));
+}
+
+const SMALL_SAVES: usize = 600;
+
+fn default_spec() -> StoreSpec {
+    common::spec(StoreKind::Archive, Tuning::default())
+}
+
+fn histories(archive: &dyn Store) -> AnswerResult {
+    let query = Query::History { entity: "shipment/1".into(), after: None, limit: 10_000 };
+    archive.answer(archive.applied().position, &query)
+}
+
+#[test]
+fn a_backup_of_many_small_saves_takes_few_round_trips_at_either_end() {
+    let [from, to] = [(); 2].map(|()| Arc::<FaultyServer>::default());
+    let donor = open_tuned(&from.folder(), Tuning::default());
+    let location = Location::S3(to.folder().join("1"));
+    // The second run shows that the backup has the donor's checksum.
+    for run in 1..=2 {
+        save(&*donor, SMALL_SAVES).unwrap();
+        let backup = ShardWriter::open(&location, &default_spec()).unwrap();
+        let reads = round_trips(&from, || {
+            let mut chunks = donor.backup_after(backup.saved().position, false).unwrap().unwrap();
+            while backup.saved() != donor.saved() {
+                backup.take(&chunks.next_chunk().unwrap()).unwrap();
+            }
+        });
+        let puts = *lock(&to.puts);
+        assert!(reads < 30 && puts < 20 * run, "{reads} round trips, and {puts} puts");
+    }
+    assert_eq!(histories(&*open_tuned(&to.folder(), Tuning::default())), histories(&*donor));
+}
+
+#[test]
+fn a_backup_that_has_many_small_objects_is_checked_and_restored_in_few_round_trips() {
+    let server = Arc::<FaultyServer>::default();
+    let blobs = server.folder().join("shard-0").claim().unwrap();
+    let shard = crate::open_archive(&default_spec(), blobs).unwrap();
+    save(&*shard, SMALL_SAVES).unwrap();
+    let (location, position) = (Location::S3(server.folder()), shard.saved().position);
+    let summary = serde_json::json!(
+        {"cluster": 1, "position": position, "shards": 1, "attributes": Attributes::default()}
+    );
+    serde_json::from_value::<BackupSummary>(summary).unwrap().write(&location).unwrap();
+    let restored = crate::open(&default_spec(), Medium::Memory(&MemoryDisk::default())).unwrap();
+    let mut chunks = 0;
+    let reads = round_trips(&server, || {
+        let mut backup = Backup::open(&location).unwrap();
+        backup.vouch();
+        backup.check(drop).unwrap();
+        let mut send = |chunk| Ok(restored.restore(&chunk).map(|()| chunks += 1)?);
+        backup.send((Buckets::ALL, position), &Tuning::default(), &mut send).unwrap();
+    });
+    assert!(reads < 60 && chunks < 10, "{reads} round trips, and {chunks} chunks");
+    assert_eq!(histories(&*restored), histories(&*shard));
 }

@@ -11,6 +11,7 @@ use anyhow::Result;
 use meridian_model::{Position, Timeline};
 
 use super::Backup;
+use crate::archive::object::ObjectMeta;
 
 /// The last position that is known to be in use, for each tick's floor.
 #[derive(Default)]
@@ -40,19 +41,18 @@ impl Backup {
             Ok(())
         })?;
         for shard in &self.shards {
-            for object in &shard.objects {
+            let mut objects = Vec::from_iter(shard.objects.iter().map(AsRef::as_ref));
+            objects.retain(|object: &&ObjectMeta| {
                 let first = long_folds.partition_point(|it| it.1 < object.first_position);
-                let end = long_folds.partition_point(|it| it.0 < object.last_position);
-                let Some(folds) = long_folds.get_mut(first..end).filter(|it| !it.is_empty()) else {
-                    continue;
-                };
-                shard.scan(object, |row| {
-                    let fold = folds.get_mut(folds.partition_point(|it| it.1 < row.position));
-                    if let Some((.., used)) = fold.filter(|it| it.0 < row.position) {
-                        used.note(row.position);
-                    }
-                })?;
-            }
+                first < long_folds.partition_point(|it| it.0 < object.last_position)
+            });
+            shard.scan(objects.into_iter(), |row| {
+                let fold = long_folds.partition_point(|it| it.1 < row.position);
+                if let Some((.., used)) = long_folds.get_mut(fold).filter(|it| it.0 < row.position)
+                {
+                    used.note(row.position);
+                }
+            })?;
         }
         let mut gaps = Vec::new();
         for (mut after, last, mut used) in long_folds {

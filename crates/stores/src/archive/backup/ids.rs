@@ -69,16 +69,14 @@ impl Backup {
     ) -> Result<bool> {
         let mut lacks_ids = false;
         for shard in &self.shards {
-            let objects = shard.objects.iter().take_while(|it| it.first_position <= through);
-            for object in objects.filter(|it| !it.is_imported()) {
-                shard.scan(object, |row| {
-                    lacks_ids |= row.provenance.is_none() && row.position <= through;
-                    let id = row.provenance.and_then(|it| it.id);
-                    if let Some((client, sequence)) = id.filter(|_| row.position <= through) {
-                        visit(FormerLog::hash_of(client), row.position, sequence);
-                    }
-                })?;
-            }
+            let objects = shard.objects_after(Position::ZERO);
+            shard.scan(objects.take_while(|it| it.first_position <= through), |row| {
+                lacks_ids |= row.provenance.is_none() && row.position <= through;
+                let id = row.provenance.and_then(|it| it.id);
+                if let Some((client, sequence)) = id.filter(|_| row.position <= through) {
+                    visit(FormerLog::hash_of(client), row.position, sequence);
+                }
+            })?;
         }
         Ok(lacks_ids)
     }

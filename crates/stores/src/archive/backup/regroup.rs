@@ -2,7 +2,7 @@
 //!
 //! A new object has the shard's writes in a range of positions, from every old shard. The range
 //! narrows whenever its writes outgrow their memory, so that is bounded whatever the backup's shape.
-//! An old object that already is what the new shard needs goes byte for byte.
+//! An old object that already is what the new shard needs goes byte for byte, unless it is small.
 
 use anyhow::Result;
 use bytes::Bytes;
@@ -123,7 +123,8 @@ impl<'a> Regrouping<'a> {
     /// Sends the writes that come next after `after`, and returns the position that they reach.
     fn send_object_after(&mut self, after: Position) -> Result<Position> {
         if let Some(twin) = self.twin()
-            && let Some(object) = objects_after(twin, after).next()
+            && let Some(object) = twin.objects_after(after).next()
+            && object.file.bytes >= ArchiveSizes::new(self.tuning).small_object_bytes
             && after < object.first_position
             && object.last_position <= self.through
         {
@@ -132,21 +133,28 @@ impl<'a> Regrouping<'a> {
         let (mut end, mut writes, mut bytes) = (self.likely_end(after), WriteBuffer::default(), 0);
         let mut limit = self.tuning.save_bytes;
         for shard in &self.sources {
-            for object in objects_after(shard, after) {
+            let objects = shard.objects_after(after);
+            let likely = objects.clone().take_while(move |it| it.first_position <= end);
+            let mut groups = shard.row_groups(likely);
+            for object in objects {
                 if object.first_position > end {
                     break;
                 }
-                shard.scan(object, |row| {
-                    if after < row.position && row.position <= end && self.buckets.holds(row.entity)
-                    {
-                        bytes += writes.push(row);
-                    }
-                    if bytes > limit {
-                        (end, bytes) = writes.keep_earlier_half();
-                        // One transaction's writes cannot be divided.
-                        limit = limit.max(bytes + bytes / 2);
-                    }
-                })?;
+                for group in groups.next().expect("the range only narrows")? {
+                    group.scan("", None, |row| {
+                        if after < row.position
+                            && row.position <= end
+                            && self.buckets.holds(row.entity)
+                        {
+                            bytes += writes.push(row);
+                        }
+                        if bytes > limit {
+                            (end, bytes) = writes.keep_earlier_half();
+                            // One transaction's writes cannot be divided.
+                            limit = limit.max(bytes + bytes / 2);
+                        }
+                    })?;
+                }
             }
         }
         self.send_writes(writes).map(|()| end)
@@ -154,7 +162,7 @@ impl<'a> Regrouping<'a> {
 
     /// Where a range that begins after `after` will probably fill its memory.
     fn likely_end(&self, after: Position) -> Position {
-        let objects = self.sources.iter().map(|shard| objects_after(shard, after));
+        let objects = self.sources.iter().map(|shard| shard.objects_after(after));
         let mut bytes = 0;
         let last = objects.kmerge_by(|a, b| a.last_position < b.last_position).find(|object| {
             bytes += EXPANSION * object.file.bytes;
@@ -162,11 +170,6 @@ impl<'a> Regrouping<'a> {
         });
         last.map_or(self.through, |object| object.last_position.min(self.through))
     }
-}
-
-fn objects_after(shard: &SavedShard, after: Position) -> impl Iterator<Item = &ObjectMeta> {
-    let first = shard.objects.partition_point(|object| object.last_position <= after);
-    shard.objects[first..].iter().map(AsRef::as_ref)
 }
 
 /// A shard's imported entities in `buckets`, in key order.
@@ -179,5 +182,5 @@ fn imported(shard: &SavedShard, buckets: Buckets) -> impl Iterator<Item = Result
         })?;
         anyhow::Ok(writes)
     };
-    objects.map(|object| shard.row_groups(object)).flatten_ok().map(rows).flatten_ok()
+    shard.row_groups(objects.map(AsRef::as_ref)).flatten_ok().map(rows).flatten_ok()
 }

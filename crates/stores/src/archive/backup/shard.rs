@@ -8,6 +8,7 @@ use std::sync::{Arc, Mutex};
 
 use anyhow::{Context, Result, ensure};
 use bytes::Bytes;
+use itertools::Itertools;
 use meridian_model::{Buckets, Position};
 
 use super::{BackupSummary, Location};
@@ -15,7 +16,7 @@ use crate::archive::blob_store::{BlobStore, damaged};
 use crate::archive::catalog::Catalog;
 use crate::archive::columns::{ArchiveRow, ColumnChunks};
 use crate::archive::date_index::DateIndex;
-use crate::archive::file::FileRef;
+use crate::archive::file::{FileRef, read_each};
 use crate::archive::object::ObjectMeta;
 use crate::{MANIFEST, lock};
 
@@ -78,21 +79,29 @@ impl SavedShard {
     }
 
     pub(super) fn check(&self, progress: &mut impl FnMut(usize)) -> Result<()> {
-        let (mut sound, mut throttle) = (BTreeSet::new(), |bytes| {
-            progress(bytes);
-            true
-        });
-        let mut scrub = |file: &FileRef| -> crate::Result<()> {
-            if !sound.contains(&file.path) {
-                file.scrub(&*self.blobs, &mut throttle)?;
+        let (blobs, mut sound) = (&*self.blobs, BTreeSet::new());
+        let mut check = |files: Vec<&FileRef>| -> crate::Result<()> {
+            let unread = files.into_iter().filter(|file| !sound.contains(&file.path));
+            // A file of the index may not fit in memory.
+            let (small, large): (Vec<_>, Vec<_>) =
+                unread.partition(|file| file.bytes <= blobs.sequential_bytes() as u64);
+            for (file, bytes) in small.iter().zip(read_each(blobs, small.clone())) {
+                progress(bytes?.len());
+                sound.insert(file.path.clone());
+            }
+            for file in large {
+                file.scrub(blobs, &mut |bytes| {
+                    progress(bytes);
+                    true
+                })?;
                 sound.insert(file.path.clone());
             }
             Ok(())
         };
         if !self.is_readable_in_place {
-            return Ok(self.objects.iter().try_for_each(|object| scrub(&object.file))?);
+            return Ok(check(self.objects.iter().map(|object| &object.file).collect())?);
         }
-        on_newest(&self.location, |catalog| catalog.files().try_for_each(&mut scrub))
+        on_newest(&self.location, |catalog| check(catalog.files().collect()))
     }
 
     pub(super) fn read_dates<T>(
@@ -115,19 +124,33 @@ impl SavedShard {
         bytes.with_context(|| self.location.to_string())
     }
 
-    pub(super) fn row_groups(&self, object: &ObjectMeta) -> Result<Vec<ColumnChunks>> {
-        let groups = ColumnChunks::of_object(&self.read(object)?);
-        Ok(groups.map_err(|why| damaged(&object.file.path, why))?)
+    /// The row groups of each of these objects, which are read a little ahead.
+    pub(super) fn row_groups<'a>(
+        &'a self,
+        objects: impl Iterator<Item = &'a ObjectMeta> + Clone,
+    ) -> impl Iterator<Item = Result<Vec<ColumnChunks>>> {
+        let files = objects.map(|object| &object.file);
+        files.clone().zip(read_each(&*self.blobs, files)).map(|(file, bytes)| {
+            let bytes = bytes.with_context(|| self.location.to_string())?;
+            Ok(ColumnChunks::of_object(&bytes).map_err(|why| damaged(&file.path, why))?)
+        })
     }
 
-    pub(super) fn scan(
-        &self,
-        object: &ObjectMeta,
+    pub(super) fn scan<'a>(
+        &'a self,
+        objects: impl Iterator<Item = &'a ObjectMeta> + Clone,
         mut visit: impl FnMut(ArchiveRow<'_>),
     ) -> Result<()> {
-        Ok(self
-            .row_groups(object)?
-            .iter()
-            .try_for_each(|group| group.scan("", None, &mut visit))?)
+        let mut groups = self.row_groups(objects).flatten_ok();
+        groups.try_for_each(|group| Ok(group?.scan("", None, &mut visit)?))
+    }
+
+    /// Those that have any write after this position, in order.
+    pub(super) fn objects_after(
+        &self,
+        after: Position,
+    ) -> impl Iterator<Item = &ObjectMeta> + Clone {
+        let first = self.objects.partition_point(|object| object.last_position <= after);
+        self.objects[first..].iter().map(AsRef::as_ref)
     }
 }
