@@ -1,4 +1,5 @@
 //! `meridian-sim 0..2000` sweeps seeds; `meridian-sim 17 --trace scenario` replays one.
+//! `meridian-sim --families full` sweeps the seeds that every change must pass.
 
 use std::num::{NonZeroUsize, ParseIntError};
 use std::ops::Range;
@@ -6,7 +7,7 @@ use std::process::ExitCode;
 use std::thread::available_parallelism;
 
 use clap::Parser;
-use meridian_sim::{Detail, SeedSweep};
+use meridian_sim::{Detail, FamilyResult, SeedSweep, SweepLength};
 
 #[global_allocator]
 static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
@@ -30,6 +31,9 @@ struct SimArgs {
     /// has clocks that race, and from 3500000000 on they are in every region.
     #[arg(value_parser = parse_seeds, default_value = "0..2000")]
     seeds: Range<u64>,
+    /// Sweep the seeds of every family that CI runs, and check the paths that they reach.
+    #[arg(long, value_enum, conflicts_with_all = ["seeds", "trace"])]
+    families: Option<SweepLength>,
     /// Print what happens. The seeds then run one after another.
     #[arg(long, value_enum)]
     trace: Option<Detail>,
@@ -46,8 +50,11 @@ fn parse_seeds(text: &str) -> Result<Range<u64>, ParseIntError> {
 }
 
 fn main() -> ExitCode {
-    let SimArgs { seeds, trace, threads } = SimArgs::parse();
+    let SimArgs { seeds, families, trace, threads } = SimArgs::parse();
     let threads = threads.or(available_parallelism().ok()).unwrap_or(NonZeroUsize::MIN);
+    if let Some(length) = families {
+        return report(&meridian_sim::sweep_families(length, threads));
+    }
     let sweep = match trace {
         Some(detail) => meridian_sim::sweep(seeds, NonZeroUsize::MIN, detail),
         None => meridian_sim::sweep(seeds, threads, Detail::Quiet),
@@ -63,4 +70,18 @@ fn print(SeedSweep { passed, failures, reached, runs_reaching, trace }: &SeedSwe
     }
     failures.iter().for_each(|failure| println!("\n{failure}"));
     println!("\n{passed} passed, {} failed; trace {trace:016x}", failures.len());
+}
+
+fn report(results: &[FamilyResult]) -> ExitCode {
+    let (mut all_passed, mut failed, mut missed) = (0, 0, 0);
+    for FamilyResult { family, seeds, passed, failures, missed_paths } in results {
+        println!("{:<32} {passed:>5} passed of {seeds:?}", family.name);
+        failures.iter().for_each(|failure| println!("{failure}\n"));
+        missed_paths.iter().for_each(|path| println!("no run reached {path:?}"));
+        all_passed += passed;
+        failed += failures.len();
+        missed += missed_paths.len();
+    }
+    println!("\n{all_passed} passed, {failed} failed; {missed} required paths were not reached");
+    if failed + missed == 0 { ExitCode::SUCCESS } else { ExitCode::FAILURE }
 }

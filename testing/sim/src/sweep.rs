@@ -20,27 +20,29 @@ pub struct SeedSweep {
 }
 
 pub fn sweep(seeds: Range<u64>, threads: NonZeroUsize, detail: Detail) -> SeedSweep {
-    let (seeds, total) = (Mutex::new(seeds), Mutex::new(SeedSweep::default()));
-    let next_seed = || seeds.lock().expect("no holder panics").next();
+    sweep_ranges(&[seeds], threads, detail).remove(0)
+}
+
+/// Takes the seeds of all the ranges from one queue, in order, and returns a total for each range.
+pub(crate) fn sweep_ranges(
+    ranges: &[Range<u64>],
+    threads: NonZeroUsize,
+    detail: Detail,
+) -> Vec<SeedSweep> {
+    let numbered = ranges.iter().cloned().enumerate();
+    let queue = Mutex::new(numbered.flat_map(|(nth, seeds)| seeds.map(move |seed| (nth, seed))));
+    let totals = Mutex::new(Vec::from_iter(ranges.iter().map(|_| SeedSweep::default())));
+    let next_seed = || queue.lock().expect("no holder panics").next();
     let work = || {
-        for seed in std::iter::from_fn(next_seed) {
+        for (nth, seed) in std::iter::from_fn(next_seed) {
             let ending = crate::run(seed, detail);
-            total.lock().expect("no holder panics").add(ending);
+            totals.lock().expect("no holder panics")[nth].add(ending);
         }
     };
     std::thread::scope(|scope| (0..threads.get()).for_each(|_| drop(scope.spawn(work))));
-    let mut total = total.into_inner().expect("no holder panics");
-    total.failures.sort_by_key(|failure| failure.seed);
-    total
-}
-
-/// Runs these seeds on every core. All must pass, and some run must reach each of `paths`.
-#[track_caller]
-pub fn assert_sweep(seeds: Range<u64>, paths: &[&str]) {
-    let threads = std::thread::available_parallelism().unwrap_or(NonZeroUsize::MIN);
-    let SeedSweep { failures, reached, .. } = sweep(seeds, threads, Detail::Quiet);
-    assert_eq!(failures, []);
-    paths.iter().for_each(|path| assert!(reached.get(path) > 0, "no run reached {path:?}"));
+    let mut totals = totals.into_inner().expect("no holder panics");
+    totals.iter_mut().for_each(|total| total.failures.sort_by_key(|failure| failure.seed));
+    totals
 }
 
 impl SeedSweep {

@@ -6,8 +6,7 @@
 use std::time::Duration;
 
 use meridian_sim::{
-    CHAINS, CROWDS, Contention, ContentionFault, ContentionResult, PHANTOMS, RetryPolicy,
-    assert_sweep, boarding, contention,
+    Contention, ContentionFault, ContentionResult, RetryPolicy, boarding, contention,
 };
 
 fn storm() -> Contention {
@@ -75,13 +74,6 @@ fn assert_commits_go_on(storm: Contention) {
     }
 }
 
-#[test]
-fn contending_clients_get_right_answers_through_every_kind_of_fault() {
-    let paths =
-        ["turn: claimed", "turn: taken", "turn: caller told to read again", "turn: refused"];
-    assert_sweep(CROWDS..CROWDS + 24, &paths);
-}
-
 fn chained(vanishing_percent: usize) -> Contention {
     Contention { retry_policy: RetryPolicy::Pipelined { vanishing_percent }, ..storm() }
 }
@@ -105,12 +97,6 @@ fn chains_go_on_after_a_leader_crashes_and_through_a_cut() {
 }
 
 #[test]
-fn chained_clients_get_right_answers_through_every_kind_of_fault() {
-    let paths = ["answer: read, with pending values", "turn: kept for a chain"];
-    assert_sweep(CHAINS..CHAINS + 16, &paths);
-}
-
-#[test]
 fn callers_who_are_too_slow_for_a_hand_off_commit_no_fewer_in_chains_than_by_turns() {
     let (think, length) = (Duration::from_millis(50), Duration::from_secs(4));
     let [by_turns, in_chains] =
@@ -130,9 +116,4 @@ fn thirty_callers_in_three_regions_who_board_by_search_never_pass_the_limit() {
         // One rejection queues a caller for each container, and for its last look.
         assert!(result.rejections <= 2 * (capacity + callers), "a retry storm");
     }
-}
-
-#[test]
-fn transactions_that_search_get_right_verdicts_through_every_kind_of_fault() {
-    assert_sweep(PHANTOMS..PHANTOMS + 16, &["verdict: rejected", "turn: taken"]);
 }

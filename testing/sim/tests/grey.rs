@@ -3,7 +3,7 @@
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::Duration;
 
-use meridian_sim::{GREY, Incident, assert_sweep, incident};
+use meridian_sim::{Incident, incident};
 
 fn rides_out(pattern: Incident) {
     (0..4).for_each(|seed| incident(seed, pattern).unwrap());
@@ -116,9 +116,4 @@ fn one_good_link_between_two_distant_regions() {
 #[should_panic(expected = "stalled past")]
 fn a_distant_region_has_no_good_link_to_the_winner_of_a_second_election() {
     incident(LEFT_OUT_REGION, ONE_DISTANT_LINK).unwrap();
-}
-
-#[test]
-fn required_progress_is_made_under_any_pattern() {
-    assert_sweep(GREY..GREY + 24, &["grey: progress required of a gateway"]);
 }

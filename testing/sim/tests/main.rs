@@ -6,7 +6,6 @@ mod flood;
 mod grey;
 mod overload;
 mod planted;
-mod reach;
 mod rejoin;
 mod replay;
 mod rivals;
