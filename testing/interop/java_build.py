@@ -51,3 +51,7 @@ def passes_junit(*selection: str, **env: str) -> None:
     options = "--fail-if-no-tests", "--disable-banner", "--disable-ansi-colors"
     printed = output(*launcher, "execute", *options, *selection, env=os.environ | env)
     assert " 0 containers skipped" in printed and " 0 tests skipped" in printed, printed
+
+
+if __name__ == "__main__":
+    print(built())

@@ -3,7 +3,7 @@
 use std::process::Command;
 
 use crate::shell::{installs, skip, succeeds, target};
-use crate::tests;
+use crate::{build, machine};
 
 /// These wait for conditions, with long timeouts. Only the upgrade is also held to promise 19's bound.
 const SCENARIOS: &[&str] = &[
@@ -21,19 +21,17 @@ pub(crate) fn passes() -> bool {
         skip("the audit needs Linux");
         return true;
     }
-    let temporary = tempfile::tempdir().expect("there is a temporary folder");
+    let temporary = machine::folder_in_memory();
     let folder = temporary.path().join("audit");
     let mut audit = Command::new("python3");
     audit.args(["-B", "testing/audit/run.py", "--secure", "--keep"]).arg(&folder);
     audit.args(SCENARIOS.iter().flat_map(|name| ["--scenario", name]));
-    let next_release = temporary.path().join("meridian-next");
-    audit.arg("--next").arg(&next_release);
+    audit.arg("--next").arg(build::next_release());
     let mut porcupine = Command::new("go");
     porcupine.args(["run", "-C", "testing/audit/porcupine", "."]).arg(folder.join("pairs.jsonl"));
 
     let passed = installs(HAS_TOOLS, "python3 gcc")
-        && tests::are_built()
-        && tests::builds_next_release(&next_release)
+        && build::has_next_release()
         && succeeds(audit.arg(target().join("debug/meridian")))
         && (!has_porcupine() || succeeds(&mut porcupine));
     if !passed {
