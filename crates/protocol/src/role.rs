@@ -99,6 +99,8 @@ pub enum AdminCommand {
     Rebootstrap(BootId, Epoch),
     /// Hand over any leadership, ahead of a planned stop.
     StepDown,
+    /// Hand over any leadership to the replica in this lane of the same region, if it is fit to lead.
+    HandOverTo(Lane),
     /// A store saves, once it has applied this fold.
     Save(FoldNumber),
     /// A store stops applying its feed, or starts again.

@@ -17,7 +17,6 @@ use tempfile::TempDir;
 /// The longest round trip of [`LocalOptions::new`].
 pub(crate) const USUAL_ROUND_TRIP_MS: u64 = 120;
 const NODES: u16 = 6;
-const RESIGNATIONS: usize = 30;
 /// Between one client's rounds of calls. It does not wait for their answers.
 const INTERVAL: Duration = Duration::from_millis(200);
 /// For this long past the bound, progress must last.
@@ -65,22 +64,14 @@ impl ProgressHarness {
 
     /// Has the merger's leader lead its region's sequencer too, so that more depends on it.
     pub(crate) async fn with_one_hub_leading_both(mut self) -> Self {
-        for nth in 0..RESIGNATIONS {
-            let (merger, sequencer) =
-                (self.merger_leader(), self.leader_beside(self.merger_leader()));
-            if sequencer == merger {
-                return self;
-            }
-            // A leader hands over to the fittest, so one group alone may never reach the third hub.
-            let hub = if nth % 2 == 0 { sequencer } else { merger };
-            send_command(self.cluster(), hub, AdminCommand::StepDown).await.unwrap();
-            let has_moved = |now: &ClusterStatus| {
-                is_settled(now)
-                    && ![now.merger_leader(), now.leader_beside(hub)].contains(&Some(hub))
-            };
-            self.status = self.local.wait_for(has_moved).await.unwrap();
-        }
-        panic!("the sequencer's leadership never came to the merger's leader");
+        let merger = self.merger_leader();
+        let hand_over = AdminCommand::HandOverTo(merger.lane().unwrap());
+        send_command(self.cluster(), self.leader_beside(merger), hand_over).await.unwrap();
+        let leads_both = |now: &ClusterStatus| {
+            is_settled(now) && [now.merger_leader(), now.leader_beside(merger)] == [Some(merger); 2]
+        };
+        self.status = self.local.wait_for(leads_both).await.unwrap();
+        self
     }
 
     fn cluster(&self) -> &Cluster {

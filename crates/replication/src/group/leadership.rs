@@ -10,7 +10,7 @@
 
 use std::time::Duration;
 
-use meridian_model::{Index, Instant, Peer};
+use meridian_model::{Index, Instant, Lane, Peer};
 use meridian_protocol::timing::FAILURE_TIMEOUT;
 use meridian_protocol::{Advantage, Fitness, Obstacles, ReplicaState};
 
@@ -172,10 +172,12 @@ impl RaftGroup {
     }
 
     /// Transfers to the fittest member in this region, even one that is less fit than this replica.
-    pub(super) fn hand_over(&mut self) {
+    /// Given a lane, it transfers to the member in that lane or to nobody.
+    pub(super) fn hand_over(&mut self, lane: Option<Lane>) {
         let (now, home) = (self.timer.due, self.config.me.region());
         let local = self.successors(now).filter(|(_, member)| member.peer.region() == home);
-        let fittest = local.min_by_key(|(_, member)| member.fitness).map(|(at, _)| at);
+        let named = local.filter(|(_, member)| lane.is_none() || member.peer.lane() == lane);
+        let fittest = named.min_by_key(|(_, member)| member.fitness).map(|(at, _)| at);
         if let Some(to) = fittest.filter(|_| self.is_leader() && !self.is_transferring()) {
             self.begin_transfer(now, to, false);
         }

@@ -2,8 +2,8 @@
 
 use std::time::Duration;
 
-use meridian_model::{Instant, Peer};
-use meridian_protocol::PeerPing;
+use meridian_model::{Instant, Lane, Peer};
+use meridian_protocol::{AdminCommand, PeerPing};
 use meridian_replication::{FitnessInputs, LinkMonitor};
 use raft::eraftpb::MessageType::{MsgAppend, MsgTimeoutNow};
 
@@ -106,4 +106,20 @@ fn a_successor_that_catches_up_too_late_is_invited_once_more() {
         assert!(rig.reaches(&all, |rig| has_room(rig) || !rig.leads(0)), "it asks for ever");
         assert_eq!(!rig.leads(0), accepts);
     }
+}
+
+#[test]
+fn a_leader_hands_over_to_the_replica_that_is_named_and_to_no_other() {
+    let (mut rig, all) = (GroupHarness::led_by_the_first(3), [0, 1, 2]);
+    rig.measure_links(|_, _| Some(1));
+    for (leader, successor) in [(0, 2), (2, 1), (1, 2), (2, 0), (0, 1), (1, 0)] {
+        rig.propose(leader, "a", &all);
+        rig.admin(leader, |_| AdminCommand::HandOverTo(Lane(successor as u8)));
+        assert!(rig.reaches(&all, |rig| rig.leads(successor)), "{leader} to {successor}");
+    }
+    rig.replicas[2].group.set_low_on_disk(true);
+    rig.propose(0, "b", &all);
+    (0..50).for_each(|_| rig.step(&all));
+    rig.admin(0, |_| AdminCommand::HandOverTo(Lane(2)));
+    assert!(!rig.reaches(&all, |rig| !rig.leads(0)), "the named replica cannot write");
 }
