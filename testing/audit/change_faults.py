@@ -1,8 +1,6 @@
 """Scenarios that change a cluster's machines, with faults at the steps of each move."""
 
-import contextlib
-import socket
-
+from addresses import own_address
 from auditor import HEALTH_TIMEOUT
 from command import Command
 from demo import REGIONS
@@ -12,20 +10,13 @@ from targeted_faults import OUTAGES, merger_leader
 # What the documents give: the silence after which a node is repaired, and the longest stop.
 REPAIR_SECONDS, LONGEST_STOP_SECONDS = 60, 9
 FAULTS_PER_CHANGE = 3
-# Below the ports that the system hands out by itself.
-PORTS = range(20000, 30000, 2)
 
 
 def new_machine(op: Operator, region: str) -> tuple[str, str]:
     """A name that was never used, and an address with two free ports in a row."""
     name = f"{region}-{list(op.demo.homes.values()).count(region) + 1}"
     op.demo.shim.add(name)
-    while True:
-        port = op.random.choice(PORTS)
-        with contextlib.suppress(OSError), socket.socket() as api, socket.socket() as peer:
-            api.bind(("127.0.0.1", port))
-            peer.bind(("127.0.0.1", port + 1))
-            return name, f"127.0.0.1:{port}"
+    return name, own_address()
 
 
 def change(op: Operator, *words: str, victims: tuple[str, ...] = ()) -> None:

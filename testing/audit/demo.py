@@ -8,6 +8,7 @@ import subprocess
 import time
 from pathlib import Path
 
+from addresses import own_demo
 from cluster import Cluster
 from shim import Shim
 
@@ -24,7 +25,7 @@ class Demo(Cluster):
         names = [f"{region}-{number + 1}" for region in REGIONS for number in range(size)]
         self.shim = Shim(self.folder / "shim", names)
         self.flags = ["--nodes", str(size)] + ["--secure"] * is_secure
-        self.configuration = 0
+        self.configuration, self.addresses = 0, own_demo(most_nodes=100)
         if next_binary:
             self.builds = self.binary, str(Path(next_binary).resolve())
             self.binary = str(self.folder.resolve() / "meridian")
@@ -41,7 +42,7 @@ class Demo(Cluster):
         with open(said, "w") as out, open(self.folder / "demo.log", "a") as log:
             words = [self.binary, "demo", "--idle", "--dir", self.folder, *self.flags]
             self.process = subprocess.Popen(
-                words, stdout=out, stderr=log, env=self.shim.environment
+                words, stdout=out, stderr=log, env=self.shim.environment | self.addresses
             )
         deadline = time.monotonic() + START_TIMEOUT
         while "ready" not in said.read_text():

@@ -13,7 +13,6 @@ import json
 import math
 import os
 import re
-import socket
 import statistics
 import subprocess
 import sys
@@ -23,6 +22,8 @@ from collections.abc import Iterator
 from dataclasses import dataclass, field
 from pathlib import Path
 from typing import Any
+
+from addresses import own_address
 
 WORKLOAD = Path(__file__).parent.parent / "workloads/peak.toml"
 FIRST_NODES = 3
@@ -107,23 +108,10 @@ def benchmark(args: argparse.Namespace, seconds: int) -> Iterator[Run]:
             bench.wait()
 
 
-def free_machines(count: int) -> list[str]:
-    """Each has two free ports in a row, below those that outgoing connections take."""
-    found: list[str] = []
-    for port in range(20000 + os.getpid() % 100 * 100, 32000, 2):
-        with contextlib.suppress(OSError), socket.socket() as api, socket.socket() as peer:
-            api.bind(("127.0.0.1", port))
-            peer.bind(("127.0.0.1", port + 1))
-            found.append(f"127.0.0.1:{port}")
-        if len(found) == count:
-            return found
-    raise SystemExit("too few ports are free")
-
-
 def change(run: Run, nodes: int) -> None:
     status, extra = run.status(), nodes - FIRST_NODES
     regions = [region["name"] for region in status["regions"]]
-    machines = free_machines(extra * len(regions))
+    machines = [own_address() for _ in range(extra * len(regions))]
     added = [f"{it}={','.join(machines[nth :: len(regions)])}" for nth, it in enumerate(regions)]
     names = [f"{it}-{FIRST_NODES + 1 + nth}" for it in regions for nth in range(extra)]
 

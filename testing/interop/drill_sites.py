@@ -10,10 +10,10 @@ from contextlib import ExitStack, contextmanager
 from dataclasses import dataclass
 from pathlib import Path
 
-from harness import BINARY, PATIENCE, ROOT, Cluster, Port, Process, eventually
+from addresses import own_address
+from harness import BINARY, PATIENCE, ROOT, Cluster, Process, eventually
 from servers import S3, Postgres
 from test_backup import Json
-from test_nodes import free_machine
 from test_postgres import Tables
 
 sys.path.append(str(ROOT / "testing/audit"))
@@ -73,7 +73,7 @@ class Site(Cluster):
         """Its name and its address."""
         name = f"{region}-{len(self.shim.settings) + 40}"
         self.shim.add(name)
-        return name, self.stack.enter_context(free_machine())
+        return name, own_address()
 
     def attempt(self, *words: str) -> Json:
         """The result of a command, or its error."""
@@ -137,10 +137,10 @@ class OneRegion(Site):
     def found(self) -> None:
         self.dir, self.file = self.folder, self.folder / "cluster.toml"
         self.processes: dict[str, Process] = {}
-        machines = ",".join(self.stack.enter_context(free_machine()) for _ in range(3))
+        machines = ",".join(own_address() for _ in range(3))
         self.run("init", f"east={machines}", "--insecure", "--indexed=status", *self.LIGHT.split())
         if self.tables:
-            api, peer = (f"127.0.0.1:{self.stack.enter_context(Port()).number}" for _ in range(2))
+            api, peer = own_address(), own_address()
             shards = tomllib.loads(self.file.read_text())["shards"]["kv"]
             node: Json = {"name": "east-sql", "region": "east", "api": api, "peer": peer}
             node |= {"roles": [f"kv/{n}" for n in range(shards)], "postgres": self.tables.url}

@@ -15,6 +15,8 @@ from pathlib import Path
 import httpx
 from meridian import Client, Refused, Unknown
 
+from addresses import own_address, own_demo
+
 ROOT = Path(__file__).parent.parent.parent
 BINARY = Path(os.environ.get("CARGO_TARGET_DIR", ROOT / "target")).absolute() / "debug/meridian"
 FREIGHT = (
@@ -59,12 +61,13 @@ def state(client, **filter):
 
 
 class Port(socket.socket):
-    """A loopback port that stays ours while its server is down: it is bound, but not listening."""
+    """A port of 127.0.0.1 for another program's server. It is bound but not listening, so it stays
+    ours while that server is down."""
 
-    def __init__(self, number=0):
+    def __init__(self):
         super().__init__()
         # Bound first, so that a port which anybody else holds is refused.
-        self.bind(("127.0.0.1", number))
+        self.bind(("127.0.0.1", 0))
         self.setsockopt(socket.SOL_SOCKET, socket.SO_REUSEADDR, 1)
         self.number = self.getsockname()[1]
 
@@ -120,7 +123,8 @@ class Cluster(Process):
         folder.mkdir(exist_ok=True)
         self.dir, self.file = folder / "data", folder / "data/cluster.toml"
         command = [BINARY, *arguments, "--json", "--dir", self.dir]
-        super().__init__(command, folder / "meridian.log", env=env)
+        addresses = own_demo() if arguments[0] == "demo" else {}
+        super().__init__(command, folder / "meridian.log", env=addresses | (env or {}))
 
     @classmethod
     def demo(cls, folder, *arguments, env=None):
@@ -128,11 +132,8 @@ class Cluster(Process):
 
     @classmethod
     def alone(cls, folder, *arguments, env=None, attributes=FREIGHT):
-        port = Port()
-        listen = f"127.0.0.1:{port.number}"
-        cluster = cls(folder, "start", "--listen", listen, *attributes.split(), *arguments, env=env)
-        cluster.port = port
-        return cluster
+        flags = "--listen", own_address(), *attributes.split()
+        return cls(folder, "start", *flags, *arguments, env=env)
 
     def start(self):
         self.log.touch()

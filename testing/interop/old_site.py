@@ -14,7 +14,8 @@ from typing import Any
 
 import httpx
 
-from harness import PATIENCE, Port, Process
+from addresses import own_address
+from harness import PATIENCE, Process
 
 RELEASES = ["953ad49e", "0183e45e", "392a65a0"]
 RECORDINGS = Path(__file__).parent / "old_data"
@@ -43,11 +44,11 @@ class Site(ExitStack):
         if self.is_bare:
             self.file = folder / "bare/cluster.toml"
             self.regions = ["local"]
-            self.nodes = [{"name": "bare", "region": "local", "api": self.new_address()}]
+            self.nodes = [{"name": "bare", "region": "local", "api": own_address()}]
             self.is_secure = False
         else:
             text = re.sub(r"^via = .*\n", "", self.file.read_text(), flags=re.MULTILINE)
-            text = re.sub(r'"127\.0\.0\.1:\d+"', lambda _: f'"{self.new_address()}"', text)
+            text = re.sub(r'"127\.0\.0\.1:\d+"', lambda _: f'"{own_address()}"', text)
             self.file.write_text(text)
             layout = tomllib.loads(text)
             self.regions, self.nodes = layout["regions"], layout["nodes"]
@@ -60,9 +61,6 @@ class Site(ExitStack):
         self.http = self.enter_context(
             httpx.Client(verify=trusted, timeout=PATIENCE, trust_env=False)
         )
-
-    def new_address(self) -> str:
-        return f"127.0.0.1:{self.enter_context(Port()).number}"
 
     def command(self, node: Json, *flags: str) -> list[Any]:
         place = ["--cluster", self.file, "--node", node["name"]]

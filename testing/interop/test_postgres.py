@@ -17,6 +17,7 @@ import httpx
 import pytest
 from meridian import Entry, remove, update
 
+from addresses import own_address
 from harness import (
     BINARY,
     PATIENCE,
@@ -46,7 +47,7 @@ class Small(Cluster):
         self.sql = [self.add(f"sql-{n}", roles=[f"kv/{n}"], postgres=url) for n in (0, 1)]
 
     def add(self, name, **fields):
-        api, peer = (f"127.0.0.1:{self.stack.enter_context(Port()).number}" for _ in range(2))
+        api, peer = own_address(), own_address()
         self.nodes[name] = {"name": name, "region": "east", "api": api, "peer": peer} | fields
         command = [
             BINARY,

@@ -15,10 +15,10 @@ from contextlib import ExitStack, suppress
 import pytest
 from meridian import update
 
+from addresses import own_address
 from harness import BINARY, PATIENCE, Process, eventually
 from known_issues import open_bug
 from servers import Postgres
-from test_nodes import free_machine
 from test_postgres import Small
 
 SESSIONS = "FROM pg_stat_activity WHERE datname = current_database() AND pid <> pg_backend_pid()"
@@ -128,7 +128,7 @@ def test_a_users_index_that_refuses_a_key_does_not_stop_the_copy(tables, stack, 
 
 def join(cluster: Small, name: str, stack: ExitStack) -> str:
     """Starts a node that waits to be added, and gives its machine."""
-    machine: str = stack.enter_context(free_machine())
+    machine: str = own_address()
     words = ["--join", cluster.nodes["main"]["api"], "--node", name, "--dir", cluster.dir / name]
     stack.enter_context(Process([BINARY, "start", *words], cluster.dir / f"{name}.log"))
     return machine

@@ -15,9 +15,9 @@ import httpx
 import pytest
 from meridian import Client
 
+from addresses import own_address
 from harness import BINARY, PATIENCE, Cluster, Process, eventually
 from test_misdated_backups import stepped_date
-from test_nodes import free_machine
 
 
 class Secured(Cluster):
@@ -47,12 +47,12 @@ class Secured(Cluster):
 
 @contextmanager
 def secured(folder: Path, env: dict[str, str] | None = None) -> Iterator[Secured]:
-    with free_machine() as machine:
-        node = Secured(folder, machine)
-        words = ["--cluster", node.file, "--node", "east-1", "--dir", folder / "east-1"]
-        with Process([BINARY, "start", *words], folder / "east-1.log", env=env) as node.process:
-            node.run("init", "--found")
-            yield node
+    machine = own_address()
+    node = Secured(folder, machine)
+    words = ["--cluster", node.file, "--node", "east-1", "--dir", folder / "east-1"]
+    with Process([BINARY, "start", *words], folder / "east-1.log", env=env) as node.process:
+        node.run("init", "--found")
+        yield node
 
 
 def test_a_lone_node_whose_date_is_set_back_takes_no_expired_token(tmp_path):
@@ -101,13 +101,13 @@ def test_a_backups_folder_is_as_private_as_a_nodes(tmp_path):
 )
 def test_no_node_starts_from_a_file_with_another_nodes_password(tmp_path, url):
     """It would serve that file at `/admin/configuration`."""
-    with free_machine() as machine, free_machine() as api, free_machine() as peer:
-        file = Secured(tmp_path, machine).file
-        other = f'name = "sql"\nregion = "east"\napi = "{api}"\npeer = "{peer}"\nroles = ["kv/0"]'
-        file.write_text(f'{file.read_text()}\n[[nodes]]\n{other}\npostgres = "{url}"\n')
-        words = ["--cluster", file, "--node", "east-1", "--dir", tmp_path / "east-1"]
-        with Process([BINARY, "start", *words], tmp_path / "east-1.log") as node:
-            has_begun = (tmp_path / "east-1").exists
-            eventually("it ends or begins", lambda: node.child.poll() or has_begun())
-            assert node.logged("PGPASSWORD")
-            assert not node.logged("sesame")
+    machine, api, peer = own_address(), own_address(), own_address()
+    file = Secured(tmp_path, machine).file
+    other = f'name = "sql"\nregion = "east"\napi = "{api}"\npeer = "{peer}"\nroles = ["kv/0"]'
+    file.write_text(f'{file.read_text()}\n[[nodes]]\n{other}\npostgres = "{url}"\n')
+    words = ["--cluster", file, "--node", "east-1", "--dir", tmp_path / "east-1"]
+    with Process([BINARY, "start", *words], tmp_path / "east-1.log") as node:
+        has_begun = (tmp_path / "east-1").exists
+        eventually("it ends or begins", lambda: node.child.poll() or has_begun())
+        assert node.logged("PGPASSWORD")
+        assert not node.logged("sesame")

@@ -5,14 +5,15 @@ import os
 import re
 import ssl
 import tomllib
-from contextlib import ExitStack, suppress
+from contextlib import ExitStack
 
 import httpx
 import pytest
 from meridian import AsyncClient, Client, Denied, Refused, update
 from playwright.sync_api import expect
 
-from harness import BINARY, ROOT, Port, Process, eventually, repeating, settled
+from addresses import own_address
+from harness import BINARY, ROOT, Process, eventually, repeating, settled
 from java_build import passes_junit
 from test_openapi import Checked
 
@@ -26,17 +27,6 @@ def commands(heading):
     return re.findall(r"^```sh\n(.*?)^```", section, re.MULTILINE | re.DOTALL)
 
 
-def two_ports(stack):
-    """`init` gives a node two in a row. These are below the ports that the kernel hands out, of
-    which connections, open or lately closed, can hold every even one."""
-    for number in range(20_000, 32_000, 2):
-        with suppress(OSError):
-            stack.enter_context(Port(number))
-            stack.enter_context(Port(number + 1))
-            return number
-    raise AssertionError("no two ports in a row are free")
-
-
 class Operator:
     def __init__(self, folder, stack):
         self.dir, self.stack, self.scripts = folder, stack, 0
@@ -45,7 +35,7 @@ class Operator:
         path = os.pathsep.join([str(BINARY.parent), str(folder), os.environ["PATH"]])
         self.env = {"PATH": path, "MACHINES": str(folder / "machines"), "RUST_LOG": "debug"}
         for region in ["EAST", "CENTRAL", "WEST"]:
-            self.env[region] = ",".join(f"127.0.0.1:{two_ports(stack)}/1" for _ in range(3))
+            self.env[region] = ",".join(f"{own_address()}/1" for _ in range(3))
         [self.share, *_] = re.findall(r"^share\(\).*?^}\n", "".join(commands("Bring")), re.S | re.M)
 
     def run(self, script):

@@ -92,7 +92,8 @@ fn a_local_cluster_with_hubs_on_nodes_of_their_own_and_many_writes_a_call_passes
 async fn calls_whose_writes_go_to_several_stripes_pass_every_check() {
     let (dir, light) = (folder(), LocalLayout::light(&REGIONS, 6));
     let layout = LocalLayout { fewest_stripes: 3, ..light }.plan().unwrap();
-    let _local = LocalCluster::start(layout, LocalOptions::new(BINARY, dir.path())).await.unwrap();
+    let _local =
+        LocalCluster::start(layout, crate::support::own_cluster(dir.path())).await.unwrap();
     let workload = WORKLOAD.replace("[updates]", "[updates]\nwrites_per_call = 5");
     let file = dir.path().join("cluster.toml");
     let report = pass(&workload, &["--cluster", file.to_str().unwrap()]);
@@ -104,7 +105,7 @@ async fn cluster(dir: &Path) -> LocalCluster {
     let options = LocalOptions {
         round_trips: vec![Duration::from_millis(10); 3],
         relay_within_regions: false,
-        ..LocalOptions::new(BINARY, &dir.join("cluster"))
+        ..crate::support::own_cluster(&dir.join("cluster"))
     };
     LocalCluster::start(layout, options).await.unwrap()
 }

@@ -4,6 +4,7 @@ pub(crate) mod control;
 
 use std::collections::BTreeSet;
 use std::convert::Infallible;
+use std::net::SocketAddrV4;
 use std::path::PathBuf;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
@@ -55,6 +56,18 @@ pub(crate) struct DemoArgs {
     /// Use TLS, and take no call without a token. The secrets go beside the cluster file
     #[arg(long)]
     secure: bool,
+    /// Give each node three ports, counting from this loopback address. A port that is in use is
+    /// replaced by another [default: any ports of 127.0.0.1, or as before]
+    #[arg(long, value_name = "IP:PORT", env = "MERIDIAN_DEMO_LISTEN", value_parser = on_loopback)]
+    listen: Option<SocketAddrV4>,
+}
+
+/// A demo stays out of other machines' reach.
+fn on_loopback(text: &str) -> Result<SocketAddrV4> {
+    let address: SocketAddrV4 = text.parse()?;
+    let is_usable = address.ip().is_loopback() && address.port() != 0;
+    ensure!(is_usable, "give a loopback address and a port, such as 127.0.0.1:7400");
+    Ok(address)
 }
 
 /// Every node is a process, with a connection to most of the others.
@@ -83,7 +96,7 @@ async fn serve(context: &GlobalArgs, args: DemoArgs) -> Result<Infallible> {
         args.dir.display()
     ));
     let options = LocalOptions::new(std::env::current_exe()?, &args.dir);
-    let options = LocalOptions { seed: rand::random(), ..options };
+    let options = LocalOptions { seed: rand::random(), first_address: args.listen, ..options };
     let layout = ClusterFile { secure: args.secure, ..layout };
     let local = Arc::new(LocalCluster::start(layout, options).await?);
     let freight = Arc::new(Freight::new(Recipe::new(1, SHIPMENTS, CONTAINERS))?);
@@ -243,7 +256,15 @@ mod tests {
         let before = Cluster::new(earlier.plan().unwrap()).unwrap();
         std::fs::write(folder.path().join("cluster.toml"), before.to_toml()).unwrap();
         let (idle, empty, nodes, postgres, secure) = Default::default();
-        let args = DemoArgs { dir: folder.path().into(), idle, empty, nodes, postgres, secure };
+        let args = DemoArgs {
+            listen: None,
+            dir: folder.path().into(),
+            idle,
+            empty,
+            nodes,
+            postgres,
+            secure,
+        };
         assert_eq!(layout(&args).unwrap(), *before.file());
     }
 }

@@ -8,7 +8,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use meridian_admin::{ClusterStatus, fetch_configuration, http, wait_for};
-use meridian_lab::local::{FaultKind, FaultSpec, LocalCluster, LocalOptions, Port};
+use meridian_lab::local::{FaultKind, FaultSpec, LocalCluster};
 use meridian_model::cluster::{Change, ClusterFile, NodeConfig};
 use meridian_model::{Cluster, ClusterId, Edition, Peer, Position};
 use meridian_protocol::status::Status;
@@ -17,8 +17,8 @@ use serde_json::{Value, json};
 use tempfile::TempDir;
 
 use super::harness::{
-    DemoProcess, HttpGateway, RunningCommand, TIMEOUT, complete, eventually, free_machine,
-    meridian, run,
+    DemoProcess, HttpGateway, RunningCommand, TIMEOUT, complete, eventually, meridian, own_address,
+    run,
 };
 
 const EVERYTHING: &str = "gateway hub stripe/0 kv/0 index/0 archive/0 stream/0";
@@ -43,21 +43,18 @@ struct Site {
     running: BTreeMap<usize, RunningCommand>,
     cluster: Arc<Cluster>,
     root: TempDir,
-    _ports: Vec<[Port; 2]>,
 }
 
 impl Site {
     async fn found(roles: &[&str]) -> Self {
         let mut file = one_region(roles);
-        let ports = Vec::from_iter(file.nodes.iter_mut().map(|node| {
-            let ports = [(); 2].map(|()| Port::reserve("").unwrap());
-            [node.api, node.peer] = ports.each_ref().map(|it| it.address.to_string());
-            ports
-        }));
+        for node in &mut file.nodes {
+            (node.api, node.peer) = (own_address(), own_address());
+        }
         let cluster = Arc::new(Cluster::new(file).unwrap());
         let root = tempfile::tempdir().unwrap();
         fs::write(root.path().join("cluster.toml"), cluster.to_toml()).unwrap();
-        let mut site = Self { running: BTreeMap::new(), cluster, root, _ports: ports };
+        let mut site = Self { running: BTreeMap::new(), cluster, root };
         site.start(0..roles.len());
         wait_for(&site.cluster, TIMEOUT, ClusterStatus::is_complete).await.unwrap();
         site.command("init --found").await;
@@ -343,18 +340,16 @@ async fn status_names_a_new_shard_that_does_not_open() {
 #[tokio::test]
 async fn commands_find_a_cluster_on_its_files_nodes_though_they_remember_only_others() {
     let site = Site::found(&[EVERYTHING]).await;
-    let ports = [(); 2].map(|()| Port::reserve("").unwrap());
     let mut lost = site.cluster.file().clone();
     let mut heir = lost.nodes[0].clone();
-    [heir.api, heir.peer] = ports.each_ref().map(|it| it.address.to_string());
+    (heir.api, heir.peer) = (own_address(), own_address());
     heir.name = "heir".into();
     lost.nodes.insert(0, heir);
     lost.nodes[1].roles.clear();
     let mut lost = Cluster::new(lost).unwrap();
     let retire = [Change::Dismiss(1), Change::Remove(1)];
     retire.iter().for_each(|change| lost.apply(change).unwrap());
-    let spare = Port::reserve("").unwrap();
-    let (name, region, api) = ("spare".into(), "east".into(), spare.address.to_string());
+    let (name, region, api) = ("spare".into(), "east".into(), own_address());
     let spare = NodeConfig { name, region, peer: api.clone(), api, ..NodeConfig::default() };
     lost.apply(&Change::Admit(spare.into())).unwrap();
     fs::write(site.root.path().join("cluster.latest.json"), lost.encode()).unwrap();
@@ -385,7 +380,7 @@ async fn commands_do_not_take_the_word_of_a_cut_off_region() {
 
 #[tokio::test]
 async fn a_node_that_reaches_no_other_holds_up_no_change() {
-    let (demo, (machine, _ports)) = (DemoProcess::with("--idle"), free_machine());
+    let (demo, machine) = (DemoProcess::with("--idle"), own_address());
     complete(demo.root.path(), &format!("node add east={machine} --spare")).await;
     // Which node a command hears from last is up to chance.
     for days in 30..38 {
@@ -403,7 +398,7 @@ async fn a_node_that_reaches_no_other_holds_up_no_change() {
 /// One region, whose links can be cut.
 async fn linked(roles: &[&str]) -> (LocalCluster, TempDir) {
     let dir = tempfile::tempdir().unwrap();
-    let options = LocalOptions::new(env!("CARGO_BIN_EXE_meridian"), dir.path());
+    let options = crate::support::own_cluster(dir.path());
     (LocalCluster::start(one_region(roles), options).await.unwrap(), dir)
 }
 

@@ -270,7 +270,7 @@ async fn killing_every_process_under_load_loses_no_ack() {
 
 #[tokio::test]
 async fn a_demo_that_is_killed_leaves_no_node_behind_and_resumes_with_every_ack() {
-    let mut demo = DemoProcess::resumable();
+    let mut demo = DemoProcess::start();
     let load = BackgroundLoad::new(&demo);
     let scenario = async {
         join(load.more_acks(300), async { demo.fault("pause west-3") }).await;

@@ -6,14 +6,14 @@ use std::process::Stdio;
 use std::sync::Arc;
 
 use meridian_admin::{ClusterStatus, send_command, wait_for};
-use meridian_lab::local::Port;
 use meridian_model::cluster::ClusterFile;
 use meridian_model::{Cluster, ClusterId, Edition, Peer, Region};
 use meridian_protocol::{AdminCommand, ReplicaState};
 use serde_json::json;
 
 use super::harness::{
-    HttpGateway, RunningCommand, TIMEOUT, eventually, meridian, read_cluster, run, succeed,
+    HttpGateway, RunningCommand, TIMEOUT, eventually, meridian, own_address, read_cluster, run,
+    succeed,
 };
 
 const BARE_START: &str = "start --dir data --listen 127.0.0.1:0";
@@ -23,7 +23,7 @@ fn start(
     root: &Path,
     regions: &[&str],
     dir: fn(&str) -> &str,
-) -> (Arc<Cluster>, Vec<(RunningCommand, [Port; 2])>) {
+) -> (Arc<Cluster>, Vec<RunningCommand>) {
     start_from(root, ClusterFile::compact(ClusterId(1), regions, regions.len() as _, 1), dir)
 }
 
@@ -31,12 +31,10 @@ fn start_from(
     root: &Path,
     mut file: ClusterFile,
     dir: fn(&str) -> &str,
-) -> (Arc<Cluster>, Vec<(RunningCommand, [Port; 2])>) {
-    let ports = Vec::from_iter(file.nodes.iter_mut().map(|node| {
-        let ports = [(); 2].map(|()| Port::reserve("").unwrap());
-        (node.api, node.peer) = (ports[0].address.to_string(), ports[1].address.to_string());
-        ports
-    }));
+) -> (Arc<Cluster>, Vec<RunningCommand>) {
+    for node in &mut file.nodes {
+        (node.api, node.peer) = (own_address(), own_address());
+    }
     let cluster = Arc::new(Cluster::new(file).unwrap());
     fs::write(root.join("cluster.toml"), cluster.to_toml()).unwrap();
     let nodes = cluster.nodes().iter().map(|node| {
@@ -45,7 +43,7 @@ fn start_from(
         let log = fs::File::create(root.join(format!("{}.log", node.name))).unwrap();
         RunningCommand(meridian(root, &line).stderr(log).spawn().unwrap())
     });
-    let nodes = nodes.zip(ports).collect();
+    let nodes = nodes.collect();
     (cluster, nodes)
 }
 
@@ -181,7 +179,7 @@ async fn a_node_waits_for_the_one_that_it_joins_through() {
     let root = tempfile::tempdir().unwrap();
     let (root, file) = (root.path(), ClusterFile::compact(ClusterId(1), &["east"], 3, 1));
     let (cluster, nodes) = start_from(root, file, |name| name);
-    let _ports = Vec::from_iter(nodes.into_iter().map(|(_killed, ports)| ports));
+    drop(nodes);
     let join = format!("start --join {} --node east-2 --dir emptied", cluster.nodes()[0].api);
     let log = fs::File::create(root.join("join.log")).unwrap();
     let _joining = RunningCommand(meridian(root, &join).stderr(log).spawn().unwrap());
@@ -199,8 +197,7 @@ async fn a_joined_node_whose_configuration_is_damaged_needs_no_seed() {
     let (root, file) = (root.path(), ClusterFile::compact(ClusterId(1), &["east"], 3, 1));
     let (cluster, mut nodes) = start_from(root, file, |name| name);
     succeed(root, "init --found");
-    let (killed, _ports) = nodes.pop().unwrap();
-    drop(killed);
+    drop(nodes.pop());
     let join = async |seed: &str| {
         let mut start = meridian(root, &format!("start --join {seed} --node east-3 --dir joined"));
         let node = RunningCommand(start.stderr(Stdio::null()).spawn().unwrap());
@@ -213,8 +210,8 @@ async fn a_joined_node_whose_configuration_is_damaged_needs_no_seed() {
     drop(joined);
     bytes[200] ^= 1;
     fs::write(saved, bytes).unwrap();
-    let gone = Port::reserve("").unwrap();
-    join(&gone.address.to_string()).await;
+    let nobody = own_address();
+    join(&nobody).await;
 }
 
 #[tokio::test]
@@ -224,8 +221,7 @@ async fn an_emptied_node_starts_from_a_file_that_was_reordered_after_a_change() 
     let (cluster, mut nodes) = start_from(root, file, |name| name);
     succeed(root, "init --found");
     crate::support::complete(root, "retention set 30d").await;
-    let (killed, _ports) = nodes.pop().unwrap();
-    drop(killed);
+    drop(nodes.pop());
     let mut file = cluster.file().clone();
     file.nodes.rotate_left(1);
     fs::write(root.join("tidied.toml"), Cluster::new(file).unwrap().to_toml()).unwrap();

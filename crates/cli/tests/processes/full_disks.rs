@@ -221,7 +221,7 @@ async fn a_disk_has_nothing_to_spare_as_soon_as_it_is_full_and_something_once_it
 
 #[tokio::test]
 async fn a_node_whose_logs_wait_for_room_stops_once_it_is_replaced() {
-    let (demo, (machine, _ports)) = (DemoProcess::with("--idle"), crate::support::free_machine());
+    let (demo, machine) = (DemoProcess::with("--idle"), crate::support::own_address());
     demo.fault("kill west-1");
     let disk = SmallDisk::give(&demo, "west-1");
     demo.heal().await;

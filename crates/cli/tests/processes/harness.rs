@@ -1,13 +1,13 @@
 //! Runs the binary, and calls gateways.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::net::SocketAddr;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use meridian_admin::{ClusterStatus, POLL, http, wait_for};
 pub(crate) use meridian_lab::local::REGIONS;
-use meridian_lab::local::{FEWEST_NODES, LocalLayout, Port};
 use meridian_model::{Cluster, Stamp};
 use meridian_protocol::Trouble;
 use rustix::process::Signal;
@@ -53,8 +53,6 @@ pub(crate) struct DemoProcess {
     pub(crate) process: RunningCommand,
     pub(crate) cluster: Arc<Cluster>,
     pub(crate) root: TempDir,
-    /// Empty unless it is [resumable](Self::resumable).
-    pub(crate) ports: Vec<Port>,
 }
 
 impl DemoProcess {
@@ -65,27 +63,7 @@ impl DemoProcess {
     pub(crate) fn with(arguments: &str) -> Self {
         let root = tempfile::tempdir().unwrap();
         let (process, cluster) = Self::launch(root.path(), arguments);
-        Self { process, cluster, root, ports: Vec::new() }
-    }
-
-    /// The test holds this demo's ports, so that no other test is given one while it is stopped.
-    pub(crate) fn resumable() -> Self {
-        let (root, mut ports) = (tempfile::tempdir().unwrap(), Vec::new());
-        let layout =
-            LocalLayout { fewest_stripes: 2, ..LocalLayout::light(&REGIONS, FEWEST_NODES) };
-        let mut file = layout.plan().unwrap();
-        for node in &mut file.nodes {
-            let held = [(); 3].map(|()| Port::reserve("").unwrap());
-            let [api, peer, via] = held.each_ref().map(|port| port.address.to_string());
-            (node.api, node.peer) = (api, peer);
-            node.via = REGIONS.iter().map(|from| (from.to_string(), via.clone())).collect();
-            ports.extend(held);
-        }
-        let dir = root.path().join("meridian-demo");
-        std::fs::create_dir(&dir).unwrap();
-        std::fs::write(dir.join("cluster.toml"), Cluster::new(file).unwrap().to_toml()).unwrap();
-        let (process, cluster) = Self::launch(root.path(), "");
-        Self { process, cluster, root, ports }
+        Self { process, cluster, root }
     }
 
     /// Every node runs under a library that is compiled from this C, and is told of these paths.
@@ -97,20 +75,19 @@ impl DemoProcess {
         let mut compile = std::process::Command::new("cc");
         compile.args("-O2 -shared -fPIC -o shim.so shim.c -ldl".split(' ')).current_dir(&path);
         assert!(compile.status().unwrap().success());
-        let mut command = meridian(&path, "demo --json");
+        let mut command = meridian(&path, &own_demo("--json"));
         command.env("LD_PRELOAD", path.join("shim.so")).envs(paths(&path));
         let (process, _) = RunningCommand::when_ready(command);
         let cluster = read_cluster(&path.join("meridian-demo/cluster.toml"));
-        Self { process, cluster, root, ports: Vec::new() }
+        Self { process, cluster, root }
     }
 
     pub(crate) fn resume(&mut self) {
-        assert!(!self.ports.is_empty(), "only a resumable demo is sure to get its ports back");
         (self.process, self.cluster) = Self::launch(self.root.path(), "");
     }
 
     fn launch(root: &Path, arguments: &str) -> (RunningCommand, Arc<Cluster>) {
-        let (process, _) = RunningCommand::until_ready(root, &format!("demo {arguments}"));
+        let (process, _) = RunningCommand::until_ready(root, &own_demo(arguments));
         (process, read_cluster(&root.join("meridian-demo/cluster.toml")))
     }
 
@@ -173,12 +150,22 @@ impl DemoProcess {
 
 #[cfg(target_os = "linux")]
 #[test]
-fn a_resumable_demo_uses_only_ports_that_the_test_holds() {
-    let demo = DemoProcess::resumable();
-    let held = BTreeSet::from_iter(demo.ports.iter().map(|port| port.address.to_string()));
-    let nodes = demo.cluster.nodes().iter();
-    let used = nodes.flat_map(|node| node.via.values().chain([&node.api, &node.peer]));
-    assert_eq!(BTreeSet::from_iter(used.cloned()), held);
+fn a_demo_counts_its_ports_from_the_address_that_it_is_given_and_keeps_them_when_resumed() {
+    let addresses = |demo: &DemoProcess| -> Vec<SocketAddr> {
+        let nodes = demo.cluster.nodes().iter();
+        let used = nodes.flat_map(|node| [&node.api, &node.peer, &node.via[REGIONS[0]]]);
+        used.map(|address| address.parse().unwrap()).collect()
+    };
+    let mut demo = DemoProcess::with("--idle");
+    let (before, own) = (addresses(&demo), own_address().parse::<SocketAddr>().unwrap());
+    let in_a_row = (before[0].port()..).map(|port| SocketAddr::new(own.ip(), port));
+    assert_eq!(before, Vec::from_iter(in_a_row.take(27)));
+    assert!(demo.process.stop(Signal::TERM));
+    demo.resume();
+    assert_eq!(addresses(&demo), before);
+
+    let (code, said) = run(demo.root.path(), "demo --listen 0.0.0.0:7400");
+    assert!(code == 2 && said.contains("give a loopback address"), "{said}");
 }
 
 impl Drop for DemoProcess {

@@ -13,7 +13,7 @@ fn with_id(mut body: Value, client: &str) -> Value {
 
 #[tokio::test]
 async fn large_verdicts_do_not_fill_the_dedup_table_and_ids_survive_a_restart() {
-    let mut demo = DemoProcess::resumable();
+    let mut demo = DemoProcess::start();
     let [east, _, west] = demo.gateways();
     let write =
         |value: &str| json!({"entity": "manifest/1", "set": {value: value.repeat(999_000)}});

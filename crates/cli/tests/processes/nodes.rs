@@ -10,7 +10,9 @@ use serde_json::{Value, json};
 use tokio::task::JoinHandle;
 
 use super::harness::{DemoProcess, HttpGateway, read_cluster};
-use crate::support::{RunningCommand, TIMEOUT, complete, eventually, free_machine, meridian, run};
+use crate::support::{
+    RunningCommand, TIMEOUT, complete, eventually, meridian, own_address, own_demo, run,
+};
 
 /// Makes writes with regional acks, and transactions, until it is checked.
 pub(crate) struct Load {
@@ -55,14 +57,13 @@ impl Load {
 
 fn repairing_soon(arguments: &str) -> DemoProcess {
     let root = tempfile::tempdir().unwrap();
-    let mut command = meridian(root.path(), &format!("demo --json {arguments}"));
+    let mut command = meridian(root.path(), &own_demo(&format!("--json {arguments}")));
     command.env("MERIDIAN_REPAIR_AFTER", "8");
     let (process, _) = RunningCommand::when_ready(command);
     DemoProcess {
         process,
         cluster: read_cluster(&root.path().join("meridian-demo/cluster.toml")),
         root,
-        ports: Vec::new(),
     }
 }
 
@@ -81,9 +82,9 @@ fn has_role_folders(demo: &DemoProcess, name: &str) -> bool {
 
 #[tokio::test(flavor = "multi_thread")]
 async fn a_machine_joins_takes_a_share_and_lets_another_go() {
-    let mut demo = DemoProcess::resumable();
+    let mut demo = DemoProcess::start();
     let (dir, load) = (demo.root.path().to_owned(), Load::on(demo.gateway("east-2")));
-    let ((machine, _ports), seed) = (free_machine(), demo.gateway("west-1").0);
+    let (machine, seed) = (own_address(), demo.gateway("west-1").0);
     let join = format!("start --join {seed} --node east-4 --dir meridian-demo/east-4");
     let joined = RunningCommand(meridian(&dir, &join).spawn().unwrap());
     let added = complete(&dir, &format!("node add east={machine}")).await;
@@ -117,10 +118,9 @@ async fn a_machine_joins_takes_a_share_and_lets_another_go() {
 #[tokio::test(flavor = "multi_thread")]
 async fn a_live_machine_and_then_a_dead_one_are_replaced() {
     let demo = DemoProcess::start();
-    let (load, mut held) = (Load::on(demo.gateway("central-3")), Vec::new());
+    let load = Load::on(demo.gateway("central-3"));
     for (old, new) in [("central-1", "central-4"), ("central-2", "central-5")] {
-        let (had, (machine, ports)) = (roles_of(&demo, old), free_machine());
-        held.push(ports);
+        let (had, machine) = (roles_of(&demo, old), own_address());
         if old == "central-2" {
             demo.fault("wipe central-2");
         }
@@ -132,7 +132,7 @@ async fn a_live_machine_and_then_a_dead_one_are_replaced() {
 
 #[tokio::test]
 async fn what_cannot_be_done_is_refused_before_anything_moves() {
-    let (demo, (machine, _ports)) = (DemoProcess::with("--idle"), free_machine());
+    let (demo, machine) = (DemoProcess::with("--idle"), own_address());
     let is_refused = |command: &str, why: &str| {
         let (code, printed) = run(demo.root.path(), command);
         assert!(code == 1 && printed.contains(why), "{command}: {printed}");
@@ -185,7 +185,7 @@ async fn repair_waits_and_says_so_when_many_fall_silent_together() {
 
 #[tokio::test(flavor = "multi_thread")]
 async fn a_client_outlives_the_only_gateway_that_it_was_given() {
-    let (demo, (machine, _ports)) = (DemoProcess::with("--idle"), free_machine());
+    let (demo, machine) = (DemoProcess::with("--idle"), own_address());
     let given = demo.gateway("west-2").0;
     let client = Client::new(Config::new([&given]));
     let write = async || client.write(update("depot/1").set("open", true)).await.unwrap();
@@ -203,7 +203,7 @@ async fn a_client_outlives_the_only_gateway_that_it_was_given() {
 
 #[tokio::test]
 async fn a_spare_is_ready_and_sends_callers_elsewhere() {
-    let (demo, (machine, _ports)) = (DemoProcess::with("--idle"), free_machine());
+    let (demo, machine) = (DemoProcess::with("--idle"), own_address());
     let added = complete(demo.root.path(), &format!("node add east={machine} --spare")).await;
     assert_eq!((&added["moves"], roles_of(&demo, "east-4")), (&json!([]), Some(Vec::new())));
     assert_eq!(http::request(&machine, "/readyz", None, TIMEOUT).await.unwrap().0, 200);
@@ -213,7 +213,7 @@ async fn a_spare_is_ready_and_sends_callers_elsewhere() {
 
 #[tokio::test]
 async fn a_fault_hits_a_node_that_its_command_has_not_heard_of() {
-    let (demo, (machine, _ports)) = (DemoProcess::with("--idle"), free_machine());
+    let (demo, machine) = (DemoProcess::with("--idle"), own_address());
     complete(demo.root.path(), &format!("node add east={machine} --spare")).await;
     std::fs::remove_file(demo.path("cluster.latest.json")).unwrap();
     demo.fault("pause all");
@@ -222,7 +222,7 @@ async fn a_fault_hits_a_node_that_its_command_has_not_heard_of() {
 
 #[tokio::test]
 async fn a_spare_that_is_given_a_share_gets_a_gateway_too() {
-    let (demo, (machine, _ports)) = (DemoProcess::with("--idle"), free_machine());
+    let (demo, machine) = (DemoProcess::with("--idle"), own_address());
     complete(demo.root.path(), &format!("node add east={machine} --spare")).await;
     complete(demo.root.path(), &format!("node add east={machine}")).await;
     let roles = roles_of(&demo, "east-4").unwrap();
@@ -232,9 +232,9 @@ async fn a_spare_that_is_given_a_share_gets_a_gateway_too() {
 
 #[tokio::test]
 async fn a_region_that_was_away_learns_the_configuration_from_nodes_that_it_never_knew() {
-    let (demo, machines) = (DemoProcess::with("--idle"), [(); 3].map(|()| free_machine()));
+    let (demo, machines) = (DemoProcess::with("--idle"), [(); 3].map(|()| own_address()));
     demo.fault("kill west");
-    for (number, (machine, _)) in (1..).zip(&machines) {
+    for (number, machine) in (1..).zip(&machines) {
         complete(demo.root.path(), &format!("node replace central-{number} {machine}")).await;
     }
     let is_gone = async || demo.logged("this node has stopped").get(2).cloned();
@@ -248,14 +248,14 @@ async fn a_region_that_was_away_learns_the_configuration_from_nodes_that_it_neve
     let west = demo.gateway("west-1").0;
     let has_learnt = async || {
         let listed: Value = http::get(&west, "/v1/gateways", TIMEOUT).await.ok()?;
-        listed.to_string().contains(&machines[2].0).then_some(())
+        listed.to_string().contains(&machines[2]).then_some(())
     };
     eventually("west knows central's new nodes", has_learnt).await;
 }
 
 #[tokio::test]
 async fn a_node_joins_through_one_that_is_cut_off_and_never_hears_of_it() {
-    let (demo, (machine, _ports)) = (DemoProcess::with("--idle"), free_machine());
+    let (demo, machine) = (DemoProcess::with("--idle"), own_address());
     demo.fault("cut east");
     let (dir, seed) = (demo.root.path(), demo.gateway("east-1").0);
     let join = format!("start --join {seed} --node west-4 --dir meridian-demo/west-4");
@@ -269,7 +269,7 @@ async fn a_node_joins_through_one_that_is_cut_off_and_never_hears_of_it() {
 async fn a_node_with_no_room_to_save_the_configuration_stops_once_it_is_replaced() {
     let demo =
         DemoProcess::under(include_str!("no_room.c"), |root| vec![("FULL", root.join("full"))]);
-    let (address, (machine, _ports)) = (demo.gateway("east-1").0, free_machine());
+    let (address, machine) = (demo.gateway("east-1").0, own_address());
     std::fs::write(demo.root.path().join("full"), "").unwrap();
     complete(demo.root.path(), &format!("node replace east-1 {machine}")).await;
     eventually("it stops", async || tokio::net::TcpStream::connect(&address).await.err()).await;

@@ -1,14 +1,14 @@
 //! Starting, bootstrapping, watching and stopping.
 
 use meridian_admin::{ClusterStatus, http, wait_for};
-use meridian_lab::local::Port;
 use meridian_model::cluster::RoleName;
 use meridian_model::{Attributes, Cluster};
 use rustix::process::{Pid, Signal, kill_process};
 use serde_json::{Value, json};
 
 use super::harness::{
-    FREIGHT, HttpGateway, RunningCommand, TIMEOUT, eventually, meridian, read_cluster, run, succeed,
+    FREIGHT, HttpGateway, RunningCommand, TIMEOUT, eventually, meridian, own_address, read_cluster,
+    run, succeed,
 };
 
 pub(crate) async fn get(address: &str, path: &str) -> (u16, String) {
@@ -119,9 +119,8 @@ async fn a_cluster_from_init_serves_once_bootstrapped_and_after_its_leader_is_st
     let (root, path) = (root.path(), root.path().join("cluster.toml"));
     succeed(root, "init home=a,b,c,d --cores 1 --insecure --spread");
     let mut file = read_cluster(&path).file().clone();
-    let ports = [(); 8].map(|()| Port::reserve("").unwrap());
-    for (node, ports) in file.nodes.iter_mut().zip(ports.chunks(2)) {
-        (node.api, node.peer) = (ports[0].address.to_string(), ports[1].address.to_string());
+    for node in &mut file.nodes {
+        (node.api, node.peer) = (own_address(), own_address());
     }
     std::fs::write(&path, Cluster::new(file).unwrap().to_toml()).unwrap();
     let cluster = read_cluster(&path);

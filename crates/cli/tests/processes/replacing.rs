@@ -1,7 +1,7 @@
 //! Machines that are replaced as an orchestrator does it: one at a time, by a probe's status code.
 
 use meridian_admin::{ClusterStatus, http};
-use meridian_lab::local::{FaultKind, FaultSpec, LocalCluster, LocalLayout, LocalOptions};
+use meridian_lab::local::{FaultKind, FaultSpec, LocalCluster, LocalLayout};
 use meridian_protocol::status::Status;
 use serde_json::json;
 use tempfile::TempDir;
@@ -16,7 +16,7 @@ struct Fleet {
 impl Fleet {
     async fn start() -> Self {
         let (dir, layout) = (tempfile::tempdir().unwrap(), LocalLayout::light(&REGIONS, 3));
-        let options = LocalOptions::new(env!("CARGO_BIN_EXE_meridian"), dir.path());
+        let options = crate::support::own_cluster(dir.path());
         let local = LocalCluster::start(layout.plan().unwrap(), options).await.unwrap();
         Self { local, _dir: dir }
     }

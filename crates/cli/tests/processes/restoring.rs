@@ -33,7 +33,7 @@ async fn replica_states_alone(demo: &DemoProcess, node: &str, flag: &str) -> Vec
 
 #[tokio::test]
 async fn copies_are_noticed_and_a_copy_of_the_whole_cluster_still_starts() {
-    let mut demo = DemoProcess::resumable();
+    let mut demo = DemoProcess::start();
     let write = json!({"entity": "crate/1", "set": {"n": 1}});
     demo.gateway("west-1").ok("write", write).await;
     demo.process.stop(Signal::TERM);

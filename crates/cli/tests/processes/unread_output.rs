@@ -13,7 +13,7 @@ use rustix::process::{Pid, Signal, kill_process};
 
 use super::harness::{HttpGateway, RunningCommand, TIMEOUT, eventually, meridian, read_cluster};
 use super::operating::get;
-use crate::support::free_machine;
+use crate::support::own_address;
 
 /// Starts a node whose output goes to a stream that is already full. Gives that stream's other end.
 async fn start_unread(dir: &std::path::Path, address: &str) -> (RunningCommand, UnixStream) {
@@ -32,7 +32,7 @@ async fn start_unread(dir: &std::path::Path, address: &str) -> (RunningCommand, 
 
 #[tokio::test]
 async fn a_node_serves_and_obeys_sigterm_while_its_output_is_not_read() {
-    let (root, (address, _ports)) = (tempfile::tempdir().unwrap(), free_machine());
+    let (root, address) = (tempfile::tempdir().unwrap(), own_address());
     let (mut node, _unread) = start_unread(root.path(), &address).await;
     kill_process(Pid::from_child(&node.0), Signal::TERM).unwrap();
     assert!(eventually("it exits", async || node.0.try_wait().unwrap()).await.success());
@@ -40,7 +40,7 @@ async fn a_node_serves_and_obeys_sigterm_while_its_output_is_not_read() {
 
 #[tokio::test]
 async fn a_node_counts_the_lines_that_it_drops_and_says_so_once_it_is_read() {
-    let (root, (address, _ports)) = (tempfile::tempdir().unwrap(), free_machine());
+    let (root, address) = (tempfile::tempdir().unwrap(), own_address());
     let (_node, reader) = start_unread(root.path(), &address).await;
     // The node logs each command.
     let cluster = read_cluster(&root.path().join("meridian-data/cluster.toml"));

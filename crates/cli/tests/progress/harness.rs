@@ -5,7 +5,7 @@ use std::time::{Duration, Instant};
 use futures_util::future::{join, join_all};
 use meridian_admin::{ClusterStatus, diagnose, send_command};
 use meridian_client::{Client, Config, update, when};
-use meridian_lab::local::{FaultSpec, LocalCluster, LocalLayout, LocalOptions, REGIONS};
+use meridian_lab::local::{FaultSpec, LocalCluster, LocalLayout, REGIONS};
 use meridian_model::api::{Ack, Call, Reply};
 use meridian_model::cluster::{ClusterFile, NodeConfig, RoleName};
 use meridian_model::{
@@ -14,7 +14,7 @@ use meridian_model::{
 use meridian_protocol::AdminCommand;
 use tempfile::TempDir;
 
-/// The longest round trip of [`LocalOptions::new`].
+/// The longest round trip of a local cluster.
 pub(crate) const USUAL_ROUND_TRIP_MS: u64 = 120;
 const NODES: u16 = 6;
 /// Between one client's rounds of calls. It does not wait for their answers.
@@ -52,7 +52,7 @@ impl ProgressHarness {
         let layout = LocalLayout { fewest_stripes: 3, ..LocalLayout::light(&REGIONS, NODES) }
             .plan()
             .unwrap();
-        let options = LocalOptions::new(env!("CARGO_BIN_EXE_meridian"), dir.path());
+        let options = crate::support::own_cluster(dir.path());
         let local = LocalCluster::start(ClusterFile { secure, ..layout }, options).await.unwrap();
         let mut harness = Self { status: local.status().await, local, dir };
         for outcome in harness.call(&harness.all(), Duration::ZERO, Duration::from_secs(60)).await {

@@ -7,7 +7,7 @@ use meridian_model::cluster::{NodeConfig, RoleName};
 use tokio::net::TcpStream;
 
 use super::{RunningCommand, SecuredCluster, eventually};
-use crate::support::{complete, free_machine, meridian};
+use crate::support::{complete, meridian, own_address};
 
 /// A command that goes on while the test does, and all that it prints.
 struct Background(RunningCommand, tempfile::NamedTempFile);
@@ -32,8 +32,8 @@ impl Background {
 
 #[tokio::test]
 async fn of_two_commands_that_add_one_name_the_loser_writes_no_certificate() {
-    let (secured, machines) = (SecuredCluster::start().await, [free_machine(), free_machine()]);
-    let mut commands = machines.each_ref().map(|(machine, _)| {
+    let (secured, machines) = (SecuredCluster::start().await, [own_address(), own_address()]);
+    let mut commands = machines.each_ref().map(|machine| {
         Background::start(&secured, &format!("node add --spare east={machine} --name east-4"))
     });
     let loser = async || commands.iter_mut().find_map(Background::failure);
@@ -43,7 +43,7 @@ async fn of_two_commands_that_add_one_name_the_loser_writes_no_certificate() {
 
 #[tokio::test]
 async fn a_command_that_waits_ends_once_its_token_is_refused() {
-    let (secured, (machine, _ports)) = (SecuredCluster::start().await, free_machine());
+    let (secured, machine) = (SecuredCluster::start().await, own_address());
     let token = secured.token("job --admin").token;
     fs::write(secured.dir.path().join("job.token"), token.reveal()).unwrap();
     let mut commands = [

@@ -22,7 +22,10 @@ struct SecuredDemo {
 impl SecuredDemo {
     fn start() -> Self {
         let dir = tempfile::tempdir().unwrap();
-        let (_process, _) = RunningCommand::until_ready(dir.path(), "demo --secure --idle --dir .");
+        let (_process, _) = RunningCommand::until_ready(
+            dir.path(),
+            &crate::support::own_demo("--secure --idle --dir ."),
+        );
         let read = |file| fs::read_to_string(dir.path().join(file)).unwrap();
         let (cluster, control) = (Cluster::parse(&read("cluster.toml")).unwrap(), read("control"));
         let operator = Secrets::at(dir.path().join("secrets")).credentials(None).unwrap();
@@ -81,7 +84,7 @@ async fn only_an_administrator_breaks_a_secured_demo_and_its_faults_expose_no_da
 
 #[tokio::test]
 async fn a_new_machine_gets_a_certificate_and_replaces_an_old_one() {
-    let (demo, (machine, _ports)) = (SecuredDemo::start(), crate::support::free_machine());
+    let (demo, machine) = (SecuredDemo::start(), crate::support::own_address());
     let (dir, replace) = (demo.dir.path(), format!("node replace east-3 {machine}"));
     fs::write(dir.join("monitor.token"), demo.token("watcher --monitor").token.reveal()).unwrap();
     assert_eq!(run(dir, "node keep east-3 --token-file monitor.token").0, 0);

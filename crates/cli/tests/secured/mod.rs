@@ -15,13 +15,13 @@ use meridian_admin::http::{self, HttpEndpoint};
 use meridian_admin::new_cluster_id;
 use meridian_api::trust::{Authority, Quota, Rights, Secrets};
 use meridian_client::{Client, Config};
-use meridian_lab::local::{LocalCluster, LocalOptions};
+use meridian_lab::local::LocalCluster;
 use meridian_model::cluster::{ClusterFile, NodeConfig};
 use meridian_model::{Credentials, Region};
 use serde_json::Value;
 use tempfile::TempDir;
 
-use crate::support::{BINARY, RunningCommand, TIMEOUT, eventually, run};
+use crate::support::{RunningCommand, TIMEOUT, eventually, run};
 
 struct SecuredCluster {
     local: LocalCluster,
@@ -40,7 +40,7 @@ impl SecuredCluster {
         layout.nodes.iter_mut().for_each(|node| node.cores = Some(1));
         edit(&mut layout.nodes);
         let dir = tempfile::tempdir().unwrap();
-        let options = LocalOptions::new(BINARY, dir.path());
+        let options = crate::support::own_cluster(dir.path());
         let local = LocalCluster::start(ClusterFile { secure: true, ..layout }, options).await;
         let local = local.unwrap();
         Self { secrets: Secrets::beside(local.cluster_file()), local, dir }

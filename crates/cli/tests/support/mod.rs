@@ -1,20 +1,22 @@
-//! Runs the `meridian` binary, and waits for conditions. Several test programs share this.
-
-#![allow(dead_code, reason = "no one test program uses all of it")]
+//! Runs the `meridian` binary, and waits for conditions.
 
 use std::io::{BufRead, BufReader};
-use std::net::UdpSocket;
+use std::net::{Ipv4Addr, SocketAddrV4};
+use std::ops::Range;
 use std::path::Path;
 use std::process::{Child, Command, Stdio};
+use std::sync::atomic::{AtomicU32, Ordering};
 use std::time::{Duration, Instant};
 
-use meridian_lab::local::Port;
+use meridian_lab::local::LocalOptions;
 use rustix::process::{Pid, Signal, kill_process};
 use serde_json::Value;
 
 pub(crate) const BINARY: &str = env!("CARGO_BIN_EXE_meridian");
 /// Only a test that is going to fail waits this long.
 pub(crate) const TIMEOUT: Duration = Duration::from_secs(60);
+/// Enough for 32 nodes.
+const PORTS_OF_A_CLUSTER: u32 = 96;
 
 pub(crate) fn meridian(dir: &Path, arguments: &str) -> Command {
     let mut command = Command::new(BINARY);
@@ -82,21 +84,37 @@ pub(crate) async fn eventually<T>(what: &str, mut check: impl AsyncFnMut() -> Op
     }
 }
 
-/// A machine as `node add` takes it, and what holds the two ports in a row that it needs.
+/// The first of `count` ports in a row that no other test will use, even while nothing listens there.
 ///
-/// They are below those that the kernel hands out, of which connections can hold every even one.
-/// Two tests could both hold a TCP port that neither listens on, so a UDP port settles whose it is.
-pub(crate) fn free_machine() -> (String, (UdpSocket, [Port; 2])) {
-    let hold = |number: u16| {
-        let wanted = format!("127.0.0.1:{number}");
-        Port::reserve(&wanted).ok().filter(|port| port.address.port() == number)
+/// Linux routes all of 127.0.0.0/8 to loopback, so each test process has an address of its own,
+/// made from its id. The ports are below those that the kernel hands out. Other systems have only
+/// 127.0.0.1, where processes merely begin at different ports.
+fn own_ports(count: u32) -> SocketAddrV4 {
+    const PORTS: Range<u32> = 10_000..32_000;
+    static TAKEN: AtomicU32 = AtomicU32::new(0);
+
+    let (id, taken) = (std::process::id(), TAKEN.fetch_add(count, Ordering::Relaxed));
+    let (host, offset) = match cfg!(target_os = "linux") {
+        true => (Ipv4Addr::from_bits(Ipv4Addr::new(127, 1, 0, 0).to_bits() + id), taken),
+        false => (Ipv4Addr::LOCALHOST, taken + id % 100 * 200),
     };
-    let machines = (10_000..20_000).step_by(2).cycle().skip(rand::random_range(0..5_000));
-    let held = machines.take(5_000).find_map(|api| {
-        Some((UdpSocket::bind(("127.0.0.1", api)).ok()?, [hold(api)?, hold(api + 1)?]))
-    });
-    let (claim, ports) = held.expect("two ports in a row are free");
-    (ports[0].address.to_string(), (claim, ports))
+    SocketAddrV4::new(host, (PORTS.start + offset % PORTS.len() as u32) as u16)
+}
+
+/// An address that is this test's alone. So is the port after it, which `node add` needs too.
+pub(crate) fn own_address() -> String {
+    own_ports(2).to_string()
+}
+
+/// The arguments that start a demo on addresses that are this test's alone.
+pub(crate) fn own_demo(arguments: &str) -> String {
+    format!("demo --listen {} {arguments}", own_ports(PORTS_OF_A_CLUSTER))
+}
+
+/// The options for a cluster on addresses that are this test's alone.
+pub(crate) fn own_cluster(dir: &Path) -> LocalOptions {
+    let first_address = Some(own_ports(PORTS_OF_A_CLUSTER));
+    LocalOptions { first_address, ..LocalOptions::new(BINARY, dir) }
 }
 
 /// Runs a command that shows its progress, and gives its result.

@@ -59,6 +59,7 @@ pub(crate) async fn start(
         round_trips: round_trips.map(|ms| durations::seconds(ms / 1e3)).collect(),
         relay_within_regions: divides_a_region,
         seed: plan.workload.seed,
+        first_address: None,
     };
     LocalCluster::start(layout, options).await.context("the local cluster did not start")
 }

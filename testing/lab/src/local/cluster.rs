@@ -2,6 +2,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::fs::{self, File};
+use std::net::SocketAddrV4;
 use std::path::{Path, PathBuf};
 use std::sync::{Arc, Mutex, MutexGuard, OnceLock};
 use std::time::{Duration, Instant, SystemTime};
@@ -41,6 +42,9 @@ pub struct LocalOptions {
     pub relay_within_regions: bool,
     /// For the target `any`.
     pub seed: u64,
+    /// Nodes that have no address yet take three ports each, counting from this loopback address.
+    /// Without it, they take any ports of 127.0.0.1.
+    pub first_address: Option<SocketAddrV4>,
 }
 
 impl LocalOptions {
@@ -48,7 +52,7 @@ impl LocalOptions {
     pub fn new(binary: impl Into<PathBuf>, dir: &Path) -> Self {
         let (binary, dir) = (binary.into(), dir.into());
         let round_trips = [40, 120, 80].map(Duration::from_millis).into();
-        Self { binary, dir, round_trips, relay_within_regions: true, seed: 0 }
+        Self { binary, dir, round_trips, relay_within_regions: true, seed: 0, first_address: None }
     }
 
     pub(super) fn cluster_file(&self) -> PathBuf {
@@ -121,10 +125,11 @@ impl LocalCluster {
     pub fn provide(&self, wanted: &NodeConfig) -> Result<NodeConfig> {
         let (regions, mut node) = (&self.cluster.file().regions, wanted.clone());
         node.cores = node.cores.or(self.cluster.nodes()[0].cores);
-        let machine = Machine::reserve(&mut node, regions, &self.options)?;
+        let number = self.latest().nodes().len() + lock(&self.provided).len();
+        let machine = Machine::reserve(&mut node, number, regions, &self.options)?;
         ensure!(
             wanted.api.is_empty() || (&node.api, &node.peer) == (&wanted.api, &wanted.peer),
-            "a demo's new node needs 127.0.0.1, and two free ports in a row"
+            "a demo's new node needs a loopback address, and two free ports in a row"
         );
         let seed = self.own_nodes().into_iter().find(|node| self.is_running(*node));
         let (latest, mut provided) = (self.latest(), lock(&self.provided));
@@ -259,7 +264,7 @@ impl LocalCluster {
         let mut machines: Box<[_]> = slots.map(|_| OnceLock::new()).collect();
         for (at, node) in layout.nodes.iter_mut().enumerate() {
             if changed.as_ref().is_none_or(|it| it.membership(at) != Membership::Removed) {
-                machines[at] = Machine::reserve(node, &layout.regions, options)?.into();
+                machines[at] = Machine::reserve(node, at, &layout.regions, options)?.into();
             }
         }
         let all = || machines.iter().filter_map(OnceLock::get);

@@ -5,6 +5,7 @@
 //! cluster it uses TLS, and only an administrator may inject or heal a fault.
 
 use std::convert::Infallible;
+use std::net::SocketAddr;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::time::Duration;
@@ -57,7 +58,9 @@ impl DemoControl {
 
     /// The demo's end. What it returns answers the commands, and starts the nodes that they add.
     pub async fn listen(local: Arc<LocalCluster>) -> Result<impl Future<Output = Infallible>> {
-        let listener = TcpListener::bind("127.0.0.1:0").await?;
+        // A secured demo's certificates name its nodes' address, and no other on loopback.
+        let beside_nodes: SocketAddr = local.cluster().nodes()[0].api.parse()?;
+        let listener = TcpListener::bind((beside_nodes.ip(), 0)).await?;
         let address = listener.local_addr()?.to_string();
         let control = Self::beside(local.cluster_file(), local.cluster().id());
         std::fs::write(control.address_file, &address)?;

@@ -1,5 +1,6 @@
 //! What stands in for one node's machine: its process, its ports, and the relay in front of them.
 
+use std::net::SocketAddr;
 use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
@@ -12,6 +13,9 @@ use super::process::NodeProcess;
 use super::relay::{RelayRoute, RelayRoutes, WanRelay};
 use crate::lock;
 
+/// One for clients, one for other nodes, and one for its relay.
+const PORTS_OF_A_NODE: usize = 3;
+
 pub(super) struct Machine {
     pub(super) process: Arc<Mutex<NodeProcess>>,
     pub(super) relay: WanRelay,
@@ -21,14 +25,22 @@ pub(super) struct Machine {
 }
 
 impl Machine {
-    /// Fills in the node's addresses, keeping any that are free.
+    /// Fills in the node's addresses, keeping any that are free. `number` counts the nodes before it.
     pub(super) fn reserve(
         node: &mut NodeConfig,
+        number: usize,
         regions: &[String],
         options: &LocalOptions,
     ) -> Result<Self> {
-        let (api, peer) = (Port::reserve(&node.api)?, Port::reserve(&node.peer)?);
-        let via = Port::reserve(node.via.values().next().map_or("", String::as_str))?;
+        let reserve = |had: &str, nth: usize| match options.first_address {
+            Some(first) if had.parse::<SocketAddr>().is_err() => {
+                let port = usize::from(first.port()) + PORTS_OF_A_NODE * number + nth;
+                Port::reserve(&format!("{}:{port}", first.ip()))
+            }
+            _ => Port::reserve(had),
+        };
+        let (api, peer) = (reserve(&node.api, 0)?, reserve(&node.peer, 1)?);
+        let via = reserve(node.via.values().next().map_or("", String::as_str), 2)?;
         let relay = WanRelay::start(via.address, peer.address, RelayRoutes::new())?;
         (node.api, node.peer) = (api.address.to_string(), peer.address.to_string());
         let relayed =

@@ -15,17 +15,18 @@ pub struct Port {
 }
 
 impl Port {
-    /// The port of `wanted` if that is an address and is free, and otherwise any.
+    /// The address `wanted`, if it is on loopback and is free. Otherwise any port on loopback.
     pub fn reserve(wanted: &str) -> io::Result<Self> {
-        let wanted = wanted.parse().map_or(0, |address: SocketAddr| address.port());
-        Self::bind(wanted).or_else(|_| Self::bind(0))
+        let any = SocketAddr::from((Ipv4Addr::LOCALHOST, 0));
+        let wanted = wanted.parse().ok().filter(|it: &SocketAddr| it.ip().is_loopback());
+        Self::bind(wanted.unwrap_or(any)).or_else(|_| Self::bind(any))
     }
 
-    fn bind(port: u16) -> io::Result<Self> {
+    fn bind(address: SocketAddr) -> io::Result<Self> {
         let socket = Socket::new(Domain::IPV4, Type::STREAM, None)?;
         // Without it, a port that was ours a moment ago is refused for a minute.
         socket.set_reuse_address(true)?;
-        socket.bind(&SocketAddr::from((Ipv4Addr::LOCALHOST, port)).into())?;
+        socket.bind(&address.into())?;
         let address = socket.local_addr()?.as_socket().expect("it is an IP socket");
         Ok(Self { address, _holder: cfg!(target_os = "linux").then_some(socket) })
     }
