@@ -384,3 +384,35 @@ fn a_rebuilt_region_waits_for_no_absent_holder() {
         down.iter().for_each(|peer| sim.world().restart(*peer));
     });
 }
+
+/// The last folds rest on west and two of east's hubs. West's own log has not grown, so its comparison
+/// passes. One of the two is down, and the other is out of reach for a while.
+#[test]
+fn an_undeclared_restore_beside_a_dead_node_that_has_the_last_folds_forks_nothing() {
+    story(SimPlan::demo, async |sim| {
+        let (west, centrals_links) = (peers(sim, WEST), cut_off(sim, CENTRAL));
+        let isolate = |nth| {
+            let (fault, node) = (Fault::Isolate(Scope::Node), first_node(sim, EAST) + nth);
+            let links = Nemesis::new(sim).links(fault, node, &mut sim.rng());
+            sim.world().network.cut(&links);
+            links
+        };
+        let laggards_links = isolate(2);
+        sim.sleep(LONG).await;
+        let snapshots = back_up(sim, &west);
+        commit(sim, EAST).await;
+        let (dead, witnesss_links) = (machine(sim, EAST, 1), isolate(0));
+        dead.iter().for_each(|peer| sim.world().crash(*peer));
+        restart(sim, &west, snapshots).await;
+        sim.world().network.heal(&[centrals_links, laggards_links].concat());
+        sim.sleep(LONG).await;
+        let call = transact(None, Vec::new(), vec![set_serial(shipment(3), 3)]);
+        let verdict = sim.ask(sim.plan.cluster.gateways(CENTRAL)[0], call, LONG).await;
+        assert_eq!(verdict, None, "a verdict without any hub that has the last folds");
+        sim.world().network.heal(&witnesss_links);
+        sim.sleep(LONG).await;
+        assert_serves(sim, &[CENTRAL], ALL).await;
+        dead.iter().for_each(|peer| sim.world().restart(*peer));
+        assert_serves(sim, &[EAST, WEST], ALL).await;
+    });
+}
