@@ -19,8 +19,8 @@ An independent check found that on real processes, in 3 of 3 runs. It also found
 - The recall after a blackout is deleted, with its guess that no leader had outlived the blackout. Only a hub of the only region is still recalled. A stripe there needs no recall either: `vouch` lets its hubs go on.
 
 ## Test
-Two stories in [`blackouts.rs`](../../testing/sim/src/changes/blackouts.rs), for three regions and for one, each with a hub and a stripe on twelve seeds. Half of them trim the log first. They replace the story that demanded a recall.
-The seed itself has been redrawn, and its hubs that were `behind` were not reproduced. `a_group_whose_moving_replica_can_be_given_back_is_no_reason_to_rebuild`, in `crates/admin/tests/scale.rs`, checks the advice.
+Two stories in [`blackouts.rs`](../../testing/sim/src/changes/blackouts.rs), for three regions and for one, each with a hub and a stripe on twelve seeds, and on four more that trim the log first. The stall does not come from trimming: in the trimmed stripe's runs the log went on by itself. They replace the story that demanded a recall.
+The seed itself has been redrawn, but the story's first seed shows its symptoms: the merger passes a hundred terms in ten seconds, and two hubs are not `starting`. `a_group_whose_moving_replica_can_be_given_back_is_no_reason_to_rebuild`, in `crates/admin/tests/scale.rs`, checks the advice.
 
 ## Cost
 The operator runs three commands, and not one. If a second region is also away, the log waits for it.

@@ -1,46 +1,27 @@
-//! Gives a moving replica back to its old node without the log, at an operator's word.
+//! Gives a moving hub of the only region back to its old node without the log, at an operator's word.
 //!
-//! A moving replica is its group's one bad disk. If a second is lost or put back meanwhile, the log may
-//! commit nothing, not even the change that would bring the moving one back. That is so at once for a hub
-//! of the only region. For any other it takes a blackout too, after which the merger needs every region.
+//! A moving hub is its group's one bad disk. If a second is lost or put back meanwhile, the only region's
+//! log may commit nothing, not even the change that would bring the moving one back. No other replica needs
+//! this: the merger can go on without it, if need be once the other hubs have been vouched for.
 //!
 //! The log may only have looked stopped. If it commits a change that the recall did not know of, the
 //! recall is [made again](redone) on top of that.
 
 use meridian_model::cluster::{Amendment, Change, ChangeError, Move, RoleName, Stage, Version};
 use meridian_model::{Cluster, Peer, Region, Timeline};
-use meridian_protocol::RegionHealth;
 use meridian_protocol::ReplicaState::{Empty, Unregistered};
 use meridian_protocol::rebuild::StatusSnapshot;
 use meridian_protocol::status::{HubStatus, Status};
 
-use crate::RoleReport;
-
-/// A replica of this region that must be recalled, if one must. Its successor is known not to count, so its move
+/// A hub of this region that must be recalled, if one must. Its successor is known not to count, so its move
 /// cannot have ended.
 pub fn stranded_replica(
     cluster: &Cluster,
     statuses: &StatusSnapshot<'_>,
     region: Region,
 ) -> Option<Peer> {
-    let report = |peer| statuses.get(&peer).map(|it| RoleReport::of(peer, it));
-    let is_short = |role: Peer| {
-        let mut members = cluster.lanes().filter_map(|lane| report(role.in_lane(lane)));
-        report(role).is_some_and(|it| it.is_empty) && members.any(|it| it.lacks_a_vote)
-    };
-    let is_stranded = |it: &&Move| {
-        stops_the_only_merger(cluster, statuses, it)
-            || (it.stage == Stage::Joining
-                && !it.is_repair
-                && is_short(it.role)
-                && is_blacked_out(cluster, statuses))
-    };
-    cluster
-        .moves()
-        .iter()
-        .filter(|it| it.role.region() == region)
-        .find(is_stranded)
-        .map(|it| it.role)
+    let mut moves = cluster.moves().iter().filter(|it| it.role.region() == region);
+    moves.find(|it| stops_the_only_merger(cluster, statuses, it)).map(|it| it.role)
 }
 
 fn stops_the_only_merger(cluster: &Cluster, statuses: &StatusSnapshot<'_>, away: &Move) -> bool {
@@ -59,20 +40,6 @@ fn stops_the_only_merger(cluster: &Cluster, statuses: &StatusSnapshot<'_>, away:
         && RoleName::from(away.role) == RoleName::Hub
         && (away.stage == Stage::Draining || (away.stage == Stage::Joining && is_empty(away.role)))
         && others.any(|hub| !statuses.contains_key(&hub) || is_empty(hub) || has_restarted(hub))
-}
-
-/// Whether most regions have restarted, the log has yet to go on in them, and no leader has outlived
-/// that. The next configuration then comes from a later leader, and so outranks a recall.
-fn is_blacked_out(cluster: &Cluster, statuses: &StatusSnapshot<'_>) -> bool {
-    let is_starting = |hub: &HubStatus| hub.health == RegionHealth::Starting;
-    let hubs_of =
-        |region| cluster.holders(region, RoleName::Hub).filter_map(|hub| hub_status(statuses, hub));
-    let has_restarted = |region: &Region| {
-        2 * hubs_of(*region).count() > cluster.lanes().len() && hubs_of(*region).all(is_starting)
-    };
-    let mut leaders = cluster.regions().flat_map(hubs_of).filter_map(|hub| hub.merger.leader);
-    2 * cluster.regions().filter(has_restarted).count() > cluster.regions().len()
-        && leaders.all(|leader| hub_status(statuses, leader).is_some_and(is_starting))
 }
 
 fn hub_status<'a>(statuses: &StatusSnapshot<'a>, hub: Peer) -> Option<&'a HubStatus> {

@@ -6,11 +6,11 @@ use std::time::Duration;
 use meridian_model::api::Ack;
 use meridian_model::cluster::{Amendment, Change, ClusterFile, Stage};
 use meridian_model::{Cluster, ClusterId, Index, Lane, Peer, Region, Stripe};
+use meridian_protocol::ReplicaState;
 use meridian_protocol::status::Status;
-use meridian_protocol::{RegionHealth, ReplicaState};
 use meridian_steward::Placement;
 
-use super::{admit, recall_stranded_replica};
+use super::{admit, recall_stranded_replica, vouch_beside_a_stranded_replica};
 use crate::load::SteadyLoad;
 use crate::operator::{attend, vouch_for};
 use crate::plan::SimPlan;
@@ -21,6 +21,9 @@ use crate::world::World;
 const HUB: Peer = Peer::Hub { region: Region(0), lane: Lane(0) };
 const STRIPE: Peer = Peer::Stripe { region: Region(0), stripe: Stripe(0), lane: Lane(0) };
 const MOMENT: Duration = Duration::from_secs(1);
+const UNTRIMMED_SEEDS: u64 = 12;
+/// These trim the log before the move begins.
+const TRIMMED_SEEDS: u64 = 4;
 const REGIONS: &[&str] = &["east", "central", "west"];
 
 fn survives_a_blackout(
@@ -37,6 +40,10 @@ fn survives_a_blackout(
         sim.sleep(MOMENT).await;
         let (cluster, load) = (sim.world().cluster(), SteadyLoad::new(sim));
         sim.spawn(load.clone().write(role.region(), 8, Ack::Regional));
+        if sim.plan.tiny {
+            let is_trimmed = |it: &Status| it.groups().all(|group| group.base > Index::ZERO);
+            sim.until(|world| world.status(role).is_some_and(is_trimmed)).await;
+        }
         let mut plan = Placement::new(&cluster, [], []);
         let to = admit(&mut plan, role.region(), Vec::new()).unwrap();
         plan.apply(Change::Queue { role, to, is_repair: false }).unwrap();
@@ -54,31 +61,27 @@ fn survives_a_blackout(
         (0..=to).for_each(|node| sim.world().restart_node(node));
         if loses_a_disk {
             sim.sleep(10 * MOMENT).await;
-            sim.spawn(attend(sim.clone()));
-            sim.until(|it| it.cluster().moves().is_empty() || !has_running_leader(it)).await;
             recall_stranded_replica(sim);
+            vouch_beside_a_stranded_replica(sim);
+            sim.spawn(attend(sim.clone()));
         }
         sim.until(|world| world.cluster().moves().is_empty()).await;
         let is_recalled = sim.world().coverage.get("operator: recalled a replica") > 0;
         let host = if is_recalled { cluster.host(role) } else { Some(to) };
         assert_eq!(sim.world().cluster().host(role), host);
-        is_recalled
+        let is_vouched =
+            sim.world().coverage.get("operator: vouched beside a stranded replica") > 0;
+        assert!(!is_recalled || (cluster.regions().len() == 1 && role == HUB), "a needless recall");
+        is_recalled || is_vouched
     };
-    let plan = || SimPlan::quiet(Cluster::new(file.clone()).unwrap());
-    let recalls = (0..12).filter(|seed| crate::measure(*seed, plan(), story).unwrap()).count();
-    assert_eq!(recalls > 0, loses_a_disk);
-}
-
-/// Whether a hub follows a leader of the merger that has finished starting. Only that excuses a recall,
-/// which would outrank that leader's next configuration.
-fn has_running_leader(world: &World) -> bool {
-    let hub = |peer| match world.status(peer) {
-        Some(Status::Hub(hub)) => Some(hub),
-        _ => None,
+    let plan = |seed| {
+        let mut plan = SimPlan::quiet(Cluster::new(file.clone()).unwrap());
+        plan.tiny |= seed >= UNTRIMMED_SEEDS;
+        plan
     };
-    let cluster = world.cluster();
-    let mut leaders = cluster.peers().filter_map(|it| hub(hub(it)?.merger.leader?));
-    leaders.any(|it| it.health != RegionHealth::Starting)
+    let needs_operator = |seed: &u64| crate::measure(*seed, plan(*seed), story).unwrap();
+    let seeds = 0..UNTRIMMED_SEEDS + if loses_a_disk { TRIMMED_SEEDS } else { 0 };
+    assert_eq!(seeds.filter(needs_operator).count() > 0, loses_a_disk);
 }
 
 #[test]
@@ -113,11 +116,19 @@ fn nor_does_one_while_its_registered_successor_waits_for_other_regions_batches()
     survives_a_blackout(REGIONS, STRIPE, is_backfilling, MOMENT / 20, false);
 }
 
+fn is_joining(world: &World, role: Peer) -> bool {
+    world.cluster().move_of(role).is_some_and(|it| it.stage == Stage::Joining)
+}
+
 #[test]
-fn a_recall_ends_a_blackout_that_took_a_second_disk_from_a_joining_replicas_group() {
-    let is_joining = |world: &World, role| {
-        world.cluster().move_of(role).is_some_and(|it| it.stage == Stage::Joining)
-    };
+fn vouch_ends_a_blackout_that_took_a_second_disk_from_a_joining_group_of_the_only_region() {
+    for role in [HUB, STRIPE] {
+        survives_a_blackout(&REGIONS[..1], role, is_joining, MOMENT / 1_000, true);
+    }
+}
+
+#[test]
+fn vouching_for_the_other_regions_ends_a_blackout_that_took_a_second_disk_from_a_joining_group() {
     for role in [HUB, STRIPE] {
         survives_a_blackout(REGIONS, role, is_joining, MOMENT / 1_000, true);
     }

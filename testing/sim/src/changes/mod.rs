@@ -11,12 +11,13 @@ use std::rc::Rc;
 use std::time::Duration;
 
 use meridian_model::cluster::{
-    Amendment, Change, ChangeError, Membership, NodeConfig, RoleName, Stage,
+    Amendment, Change, ChangeError, Membership, Move, NodeConfig, RoleName, Stage,
 };
 use meridian_model::{Cluster, Peer, Region};
+use meridian_protocol::RegionHealth;
 use meridian_protocol::status::Status;
-use meridian_replication::awaiting_word;
-use meridian_steward::{Placement, recall, stranded_replica};
+use meridian_replication::{addressees_of_word, awaiting_word};
+use meridian_steward::{Placement, RoleReport, recall, stranded_replica};
 
 use crate::clients;
 use crate::faults::Nemesis;
@@ -66,6 +67,7 @@ pub(crate) async fn run(sim: &Sim) -> Vec<TaskHandle> {
         // Otherwise whatever is missing will be back.
         if upheaval.has_bad_disk.get() {
             recall_stranded_replica(sim);
+            vouch_beside_a_stranded_replica(sim);
         }
         upheaval.vouch_beside_the_missing();
     }
@@ -261,6 +263,34 @@ fn recall_stranded_replica(sim: &Sim) {
         let recalled = recall(&cluster, cluster.version(), role).expect("it is moving");
         world.announce(old_node, recalled.into());
     }
+}
+
+/// What `status` advises if the log has stopped, and a group has lost a disk beside an empty successor.
+fn vouch_beside_a_stranded_replica(sim: &Sim) {
+    let world = sim.world();
+    let (cluster, statuses) = (world.cluster(), statuses(sim, &world));
+    let report = |peer| statuses.get(&peer).map(|it| RoleReport::of(peer, it));
+    let is_stranded = |it: &&Move| {
+        let others =
+            cluster.lanes().map(|lane| it.role.in_lane(lane)).filter(|peer| *peer != it.role);
+        it.stage == Stage::Joining
+            && report(it.role).is_some_and(|it| it.is_empty)
+            && others.filter_map(report).any(|it| it.lacks_a_vote)
+    };
+    let Some(stranded) = cluster.moves().iter().find(is_stranded) else { return };
+    // Its own region's hubs may call themselves open, though no fold commits.
+    let is_other = |it: &Region| *it != stranded.role.region() || cluster.regions().len() == 1;
+    let others = cluster.regions().filter(is_other);
+    let addressees =
+        Vec::from_iter(others.flat_map(|it| addressees_of_word(&cluster, &statuses, it)));
+    let is_open = |it| matches!(statuses[it], Status::Hub(hub) if hub.health == RegionHealth::Open);
+    if addressees.iter().any(is_open) {
+        return;
+    }
+    let intact = Vec::from_iter(addressees.into_iter().filter(|it| !world.was_put_back(*it)));
+    drop(world);
+    sim.world().coverage.note("operator: vouched beside a stranded replica");
+    give_word(sim, &intact);
 }
 
 /// A replica whose old disk is dead, or may be fenced off, is its group's one bad disk, so the others
