@@ -19,11 +19,11 @@ The last agrees with libpq on all nine. The only rule that is ours takes an IP a
 Links between nodes and to clients keep rustls, since Meridian issues those certificates itself.
 
 ## The modes
-libpq's default, `prefer`, falls back to a plain link and checks no certificate. So off this machine the default is `verify-full`, and `prefer` and `allow` act as `require`.
+libpq's default, `prefer`, falls back to a plain link and checks no certificate. So off this machine the default is `verify-full`, and `prefer` and `allow` never fall back.
 The address that is dialled decides, and not the host's name.
 
-`require` used to check as much as `verify-full`, and now means what it does in libpq. That weakens an existing URL, so the changelog has the step.
-`verify-ca` with the system's authorities still checks the name, because anybody can get a certificate from one of them.
+In 0.3.0, `require` and `verify-ca` checked as much as `verify-full`. A first version gave them libpq's weaker meanings, with a step in the changelog. That was taken back:
+an upgrade would have stopped checking an existing URL's certificate, with no error to say so. `prefer` is the mode that encrypts and checks less.
 
 The first upgrade step said to edit the URL. But the log holds it, and it cannot be changed without a new copy. So `PGSSLMODE` and `PGSSLROOTCERT` fill in what it leaves out.
 

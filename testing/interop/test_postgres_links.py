@@ -69,7 +69,6 @@ def libpq_connects(url: str) -> bool:
         (self_signed("localhost", "DNS:other"), "localhost", "verify-full", False),
         (ISSUED, "localhost", "verify-full", True),
         (ISSUED, "127.0.0.1", "verify-full", False),
-        (ISSUED, "127.0.0.1", "verify-ca", True),
         (STRANGER, "localhost", "verify-ca", False),
         (STRANGER, "localhost", "require", False),
     ],
@@ -92,8 +91,20 @@ def test_a_node_accepts_the_certificates_that_libpq_does(
     assert is_filled == is_accepted
 
 
+@pytest.mark.parametrize("query", ["require", "verify-ca&sslrootcert={root}"])
+def test_modes_that_libpq_checks_less_still_refuse_a_certificate_for_another_name(
+    server: Postgres, stack: ExitStack, tmp_path: Path, query: str
+) -> None:
+    serve_certificate(server, tmp_path, self_signed("other"))
+    tables = Tables(server)
+    url = f"{tables.url}?sslmode={query.format(root=tmp_path / 'root.crt')}"
+    assert libpq_connects(url)
+    cluster = Small(tmp_path, stack, url).found().grow()
+    assert not follows(tables, write(cluster), lambda: cluster.sql[0].logged("TLS handshake"))
+
+
 @pytest.mark.parametrize(
-    ("query", "is_encrypted"), [("", True), ("?sslmode=require", True), ("?sslmode=disable", False)]
+    ("query", "is_encrypted"), [("", True), ("?sslmode=prefer", True), ("?sslmode=disable", False)]
 )
 def test_a_node_takes_the_tls_that_a_local_server_offers(
     tables: Tables, stack: ExitStack, tmp_path: Path, query: str, is_encrypted: bool

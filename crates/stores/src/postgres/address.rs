@@ -67,7 +67,7 @@ impl PgUrl {
         // The library reads the mode itself from a list of `keyword=value`.
         match config.get_ssl_mode() {
             SslMode::Disable => tls.mode = Some(TlsMode::Disable),
-            SslMode::Require => tls.mode = Some(TlsMode::Require),
+            SslMode::Require => tls.mode = Some(TlsMode::VerifyFull),
             _ => {}
         }
         Ok(Self { config, tls })
@@ -200,17 +200,17 @@ mod tests {
 
     #[test]
     fn a_link_that_leaves_the_machine_is_plain_only_if_its_url_says_so() {
-        use TlsMode::{Disable, Prefer, Require, VerifyCa, VerifyFull};
+        use TlsMode::{Disable, Encrypt, Prefer, VerifyFull};
         for (url, expected) in [
             ("postgres://192.0.2.1/db", VerifyFull),
             ("postgres://[2001:db8::1]/db", VerifyFull),
             ("postgres://localhost/db?hostaddr=192.0.2.1", VerifyFull),
-            ("postgres://192.0.2.1/db?sslmode=allow", Require),
-            ("postgres://192.0.2.1/db?sslmode=prefer", Require),
-            ("postgres://192.0.2.1/db?sslmode=require", Require),
+            ("postgres://192.0.2.1/db?sslmode=allow", Encrypt),
+            ("postgres://192.0.2.1/db?sslmode=prefer", Encrypt),
+            ("postgres://192.0.2.1/db?sslmode=require", VerifyFull),
             ("postgres://192.0.2.1/db?sslmode=require&sslrootcert=system", VerifyFull),
             ("postgres://192.0.2.1/db?sslmode=verify-ca", VerifyFull),
-            ("postgres://192.0.2.1/db?sslmode=verify-ca&sslrootcert=ca.pem", VerifyCa),
+            ("postgres://192.0.2.1/db?sslmode=verify-ca&sslrootcert=ca.pem", VerifyFull),
             ("postgres://192.0.2.1/db?sslmode=disable", Disable),
             ("host=192.0.2.1", VerifyFull),
             ("host=192.0.2.1 sslmode=disable", Disable),

@@ -1,7 +1,8 @@
 //! Decides whether a link to PostgreSQL is encrypted, and which certificates it accepts.
 //!
-//! The modes mean what they do in libpq, and the certificates are judged by OpenSSL, as libpq's are.
-//! One rule is stricter: **a link that leaves the machine is plain only with `sslmode=disable`.**
+//! Certificates are judged by OpenSSL, as libpq's are. Two rules are stricter than libpq's: **a link that
+//! leaves the machine is plain only with `sslmode=disable`,** and `require` and `verify-ca` check as much
+//! as `verify-full`.
 
 use std::fs;
 use std::net::IpAddr;
@@ -33,8 +34,8 @@ static CONNECTOR: LazyLock<Result<SslConnector, ErrorStack>> = LazyLock::new(|| 
 pub(super) enum TlsMode {
     Disable,
     Prefer,
-    Require,
-    VerifyCa,
+    /// This is what `prefer` means on a link that leaves the machine: TLS, with any certificate.
+    Encrypt,
     VerifyFull,
 }
 
@@ -56,9 +57,7 @@ impl TlsMode {
         Ok(match name {
             "disable" => Self::Disable,
             "allow" | "prefer" => Self::Prefer,
-            "require" => Self::Require,
-            "verify-ca" => Self::VerifyCa,
-            "verify-full" => Self::VerifyFull,
+            "require" | "verify-ca" | "verify-full" => Self::VerifyFull,
             _ => bail!("sslmode must be disable, allow, prefer, require, verify-ca or verify-full"),
         })
     }
@@ -67,7 +66,7 @@ impl TlsMode {
         match self {
             Self::Disable => SslMode::Disable,
             Self::Prefer => SslMode::Prefer,
-            Self::Require | Self::VerifyCa | Self::VerifyFull => SslMode::Require,
+            Self::Encrypt | Self::VerifyFull => SslMode::Require,
         }
     }
 }
@@ -96,9 +95,7 @@ impl TlsSettings {
             _ if self.names_system_roots => TlsMode::VerifyFull,
             (None, true) => TlsMode::Prefer,
             (None, false) => TlsMode::VerifyFull,
-            (Some(TlsMode::Prefer), false) => TlsMode::Require,
-            // Anybody can have a certificate from a public authority, so only its name proves anything.
-            (Some(TlsMode::VerifyCa), _) if self.roots.is_none() => TlsMode::VerifyFull,
+            (Some(TlsMode::Prefer), false) => TlsMode::Encrypt,
             (Some(mode), _) => mode,
         }
     }
