@@ -140,16 +140,21 @@ impl<'a> Ring<'a> {
                 give(nth, RoleName::Stripe(Stripe(stripe)), RoleKind::Stripe);
             }
         }
-        // Interleave the stripes' shards, so that each shard lands beside the stripe that feeds it.
         let shards = StoreKind::ALL.into_iter().flat_map(|kind| {
             let each = shape.shards.of(kind) / shape.stripes;
-            let round = move |nth| (0..shape.stripes).map(move |at| (kind, Shard(at * each + nth)));
-            (0..each).flat_map(round)
+            (0..each).map(move |nth| (kind, each, nth))
         });
-        for (nth, (kind, shard)) in shards.enumerate() {
+        for (turn, (kind, each, nth)) in shards.enumerate() {
             let copies = if kind == StoreKind::Kv { shape.copies } else { self.fewest_copies() };
-            for copy in 0..usize::from(copies) {
-                give(nth + copy, RoleName::Store(kind, shard), RoleKind::Store(kind));
+            for stripe in 0..shape.stripes {
+                for copy in 0..usize::from(copies) {
+                    let worker = self.worker_of_store(shape, stripe, turn, copy);
+                    give(
+                        worker,
+                        RoleName::Store(kind, Shard(stripe * each + nth)),
+                        RoleKind::Store(kind),
+                    );
+                }
             }
         }
         let assignment = |(size, roles): (&MachineSize, Vec<(RoleName, RoleKind)>)| {
@@ -157,6 +162,20 @@ impl<'a> Ring<'a> {
             Assignment { size: *size, roles, demand }
         };
         machines.iter().zip(roles).map(assignment).collect()
+    }
+
+    /// The worker that gets one copy of a stripe's store, after the stripe has placed `turn` others.
+    fn worker_of_store(&self, shape: RoleCounts, stripe: u16, turn: usize, copy: usize) -> usize {
+        let (replicas, stride) = (usize::from(self.input.replicas), self.stride());
+        if (2..=replicas).contains(&stride) {
+            // The stripe's replicas take turns, so that no feed leaves its machine.
+            let leftmost = usize::from(stripe) * stride + self.workers - replicas / 2;
+            leftmost + (turn % stride + copy) % replicas
+        } else {
+            // All workers take turns. With a stride of one, that puts a shard beside its stripe. With
+            // more workers than replicas to a stripe, most have no replica to be beside.
+            turn * usize::from(shape.stripes) + usize::from(stripe) + copy
+        }
     }
 
     /// The hubs' machines, and the others, largest first. Of machines that are alike, the first listed go first.

@@ -222,6 +222,25 @@ fn eleven_machines_that_are_all_needed_are_three_hubs_and_eight_like_workers() {
 }
 
 #[test]
+fn up_to_three_workers_for_each_stripe_feed_every_store_from_its_own_machine() {
+    for workers in [17, 24, 32, 33, 35, 48] {
+        // The load is so heavy that no smaller ring carries it, and every machine is a worker.
+        let machines = vec![vec![MachineSize { cores: 1, disk_gb: 500 }; workers]; 3];
+        let input = PlanInput { copies: Some(2), ..spread(ExpectedLoad::PEAK.scaled(1.5)) };
+        let cluster = plan_regions(&input, &machines).unwrap().cluster;
+        assert_two_lanes_feed_each_kv_shard(&cluster);
+        for NodeConfig { name, roles, .. } in cluster.nodes() {
+            for role in roles {
+                if let RoleName::Store(kind, shard) = *role {
+                    let feed = RoleName::Stripe(cluster.shard_stripe(kind, shard));
+                    assert!(roles.contains(&feed), "{role} on {name}, of {workers} workers");
+                }
+            }
+        }
+    }
+}
+
+#[test]
 fn a_groups_replicas_are_in_three_zones_though_the_machines_are_listed_zone_by_zone() {
     let in_zones = |zones: &str| {
         Vec::from_iter(zones.chars().enumerate().map(|(nth, zone)| {

@@ -4,8 +4,8 @@ use std::sync::Mutex;
 use std::time::Duration;
 
 use cap::Cap;
-use meridian_model::{Cluster, StoreKind};
-use meridian_planner::{ExpectedLoad, RoleKind};
+use meridian_model::{Attributes, Cluster, ClusterId, StoreKind};
+use meridian_planner::{ExpectedLoad, MachineSize, PlanInput, RoleKind, plan_for_size};
 use meridian_sim::census::{self, Census, eleven_per_region, thousand_nodes};
 use mimalloc::MiMalloc;
 
@@ -60,6 +60,17 @@ fn on_eleven_nodes_a_region_writes_keep_the_beat_and_screens_are_not_asked() {
     for (p99, floor) in census.writes_p99.into_iter().zip([40, 40, 80]) {
         assert!(p99 <= Duration::from_millis(2 * floor + 45));
     }
+}
+
+/// Stores are sent their queries from afar, but their feeds, which are far larger, stay on their machines.
+#[test]
+fn the_cluster_that_is_advised_for_the_peak_sends_its_stores_few_bytes() {
+    let (input, size) = (PlanInput::new(ExpectedLoad::PEAK), MachineSize { cores: 4, disk_gb: 22 });
+    let plan = plan_for_size(ClusterId(1), &input, &["east", "central", "west"], size).unwrap();
+    assert!(plan.shape.express > 0, "its ring has several workers for each stripe");
+    let cluster = plan.with_attributes(Attributes::freight()).cluster;
+    let census = take(cluster, ExpectedLoad::PEAK.scaled(0.1), 200);
+    assert!(census.bytes_to_stores < census.bytes / 10.0);
 }
 
 /// The planner lays it out, and the limits of several tests would be too easy for a smaller layout.

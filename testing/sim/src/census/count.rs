@@ -30,6 +30,9 @@ pub(super) struct RoleCounters {
     /// Sent and received, by [`Topic`]. Those that leave for one machine together count as one.
     pub(super) messages: [u64; 4],
     pub(super) machines: BTreeSet<usize>,
+    /// The bytes that it sent to other machines, and those of them that went to stores.
+    pub(super) bytes: u64,
+    pub(super) bytes_to_stores: u64,
 }
 
 /// Each figure is the maximum over the roles of one kind.
@@ -53,6 +56,9 @@ pub struct Census {
     /// Between machines, in the whole cluster; and those of them that are to or from a screen.
     pub packets: f64,
     pub screen_packets: f64,
+    /// Between machines, in the whole cluster; and those of them that are sent to stores.
+    pub bytes: f64,
+    pub bytes_to_stores: f64,
 }
 
 impl Census {
@@ -75,6 +81,8 @@ impl Census {
         // A packet's sender and its receiver have each counted it.
         self.packets += (queries + screens + other) / 2.0;
         self.screen_packets += screens / 2.0;
+        self.bytes += count.bytes as f64 / super::SPAN.as_secs_f64();
+        self.bytes_to_stores += count.bytes_to_stores as f64 / super::SPAN.as_secs_f64();
         let row = self.rows.entry(kind).or_default();
         row.peers = row.peers.max(count.machines.len());
         row.messages = row.messages.max(clients + queries + screens + other);

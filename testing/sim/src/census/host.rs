@@ -341,6 +341,11 @@ impl CensusHost {
         for (pid, other) in [(pid, there), (receiver, here)] {
             self.roles[pid].count.machines.insert(other);
         }
+        let count = &mut self.roles[pid].count;
+        count.bytes += bytes.len() as u64;
+        if matches!(to, Peer::Store { .. }) {
+            count.bytes_to_stores += bytes.len() as u64;
+        }
         let carrying = bytes.len() as f64 / 1e3 * KILOBYTE_US;
         self.charge(pid, carrying);
         let (now, link) = (self.queue.now(), (there, message.is_bulk()));
