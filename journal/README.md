@@ -151,6 +151,7 @@ Triples are east / central / west, in ms. The least that physics allows a commit
 - [archive-on-s3](archive-on-s3.md): how a bucket differs from a disk.
 
 ## Waits and cores
+- [planner-stride](planner-stride.md): stores beside their stripes in a large ring, which saves 60% of the bytes between machines.
 - [congestion-control](congestion-control.md): BBR stalls every long link once in ten seconds.
 - [receive-window](receive-window.md): a long link is ready before its load comes.
 - [transport-and-threads](transport-and-threads.md): a task for each role and link. *Beyond one core, superseded by seats-and-rounds.*
