@@ -158,6 +158,7 @@ Triples are east / central / west, in ms. The least that physics allows a commit
 - [wake-ups](wake-ups.md): half as many messages for each fold, block and batch. *Its paces were set again in the-tail.*
 - [seats-and-rounds](seats-and-rounds.md): a role keeps to one thread, and a busy thread works in rounds. *Its count of threads was set again in what-a-node-costs.*
 - [what-a-node-costs](what-a-node-costs.md): fewer, busier threads; and why a node still has a log for each replica, and the same allocator.
+- [gateway-in-parts](gateway-in-parts.md): a state machine for each kind of call, over four parts. *Every seed kept its trace, but the code grew.*
 - [gateway-threads](gateway-threads.md): sessions that run no transactions have threads of their own; and what is left of a call's cost.
 - [the-tail](the-tail.md): what made the slowest transactions slow.
 - [what-a-verdict-waits-for](what-a-verdict-waits-for.md): each wait, its share of the tail, and its way round.

@@ -51,7 +51,7 @@ and once failed by a new client's 1.14 s, while a compiler had the same cores.
 
 **Many writes of 2 KB, to one entity.** We guessed that turns were too long, or unfair. A gateway did start writes in the order that they came, and now
 takes them round robin by session, but that alone still gave 1.13 and 1.15 s. Credit counts calls and has no limit until it meets
-a queue, so tens of megabytes got in at each gateway, all for one stripe. [Admission](../crates/roles/src/gateway/admission.rs) now also bounds the bytes of the writes that are running.
+a queue, so tens of megabytes got in at each gateway, all for one stripe. [Admission](../crates/roles/src/gateway/admission/mod.rs) now also bounds the bytes of the writes that are running.
 With 4 MB a gateway no thread was full, and four runs still failed by 1.11 to 1.45 s: a stripe sends another region only 4 MB a round trip.
 It is 1 MB for each core, and the first 256 bytes of a write are not counted. The price is that writes of 1 to 4 KB go no faster than that in a round trip.
 
@@ -89,7 +89,7 @@ connection, and three at a search. None failed in any other way. [The first caus
 **Light writes can be sent faster than an index takes them,** at least where the index is short of a core, and a search then waits.
 `--seed 2 --cluster plain --kind light-writes` gave 794 ms with `--seconds 3`, and 1.03 s with 12, on a crowded machine. A slow index did not slow writers then; [now it does](bugs/index-falls-behind.md).
 
-A third is mended for sessions. When calls are late, [admission](../crates/roles/src/gateway/admission.rs) lets fewer run, and whoever had the most in
+A third is mended for sessions. When calls are late, [admission](../crates/roles/src/gateway/admission/mod.rs) lets fewer run, and whoever had the most in
 progress kept the places: a client with one call was refused beside a session with 1,024 small writes. A session's writes past its first four now
 have places of their own. A caller that opens a connection for each write still looks like that many clients.
 

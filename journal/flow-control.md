@@ -26,7 +26,7 @@ of the lanes, and add what their own timer waited for their thread. So no one st
 | **a paced rate: what was used, more or less by the queue** | the queue stays at 45 ms |
 
 So it is a rate, and each kind of work has a **window**, the queue that it may cause: a backlog the smallest, then
-heavy changes, plain writes, reads and transactions. Calls without credit [wait at the gateway](../crates/roles/src/gateway/admission.rs), where sessions take turns.
+heavy changes, plain writes, reads and transactions. Calls without credit [wait at the gateway](../crates/roles/src/gateway/admission/mod.rs), where sessions take turns.
 Heavy calls have a line there for each size class. A light one is refused after 1.6 s, or after 250 ms once the queue has stood for 7 s, so a pause refuses nothing and a burst leaves little behind.
 Each refusal books the next free moment at the gateway's rate, and that is its hint.
 

@@ -12,7 +12,7 @@ therefore made twenty calls and twenty queries a second. An independent review f
 | The tail's query carries all the filters | Its size grows with the watches, twenty times a second. |
 | **The tail gives only the changed keys, in the buckets that somebody watches** | A watch that one of them passes then reads for itself, as it always did. An event costs one more round trip within the region. |
 
-Three things in [that design](../crates/roles/src/gateway/tail.rs) are less obvious.
+Three things in [that design](../crates/roles/src/gateway/stores/tail.rs) are less obvious.
 
 - **A filter outlives its call.** Otherwise each progress mark would be followed by a query, to cover the gap before the next call.
 - **Only a filter that has just matched nothing is kept.** So a busy subscriber to a share of the log adds nothing to the tail.

@@ -22,7 +22,7 @@ Only the last was built.
 It is enough because quorums overlap. If some machines all reach each other and hold a quorum of each group, then any leader hears
 one of them, and that one has no obstacle. So the leader can always hand over in one step, and no replica needs to know the whole
 pattern. Gateways are the exception, since they are in no group: two may each reach replicas that the other cannot. They
-[find their own way](../crates/roles/src/gateway/routes.rs), through another replica.
+[find their own way](../crates/roles/src/gateway/log/routes.rs), through another replica.
 
 Fitness is obstacles first (no quorum, a disk that cannot write, inputs that are missing), then latency, then lateness. For
 the merger, "missing" is measured by [the blocks that a voter could commit](../crates/log/src/merge_lag.rs), so it covers causes that

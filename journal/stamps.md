@@ -24,7 +24,7 @@ Safety needs only that a resend keeps its stamp. Everything below is about progr
 | **the position, and then the block** | Chosen. Positions never go back, and any request that runs takes a later one. The block only breaks ties, so it matters only in a cut. |
 
 A stamp from the future would lock its tenant out once it was forgotten. Remembering the lesser of the stamp and the present would let it run twice, and treating it as no stamp
-would make a permanent name of every request that came through a gateway a millisecond behind. So [the gateway](../crates/roles/src/gateway/stamps.rs) waits a second for the log to catch up, and then refuses.
+would make a permanent name of every request that came through a gateway a millisecond behind. So [the gateway](../crates/roles/src/gateway/region/stamps.rs) waits a second for the log to catch up, and then refuses.
 
 ### Which horizon an id is checked against
 

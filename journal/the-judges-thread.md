@@ -53,7 +53,7 @@ leader does that for a third of them, which makes 90 to 100% of a thread at 120,
 transactions' window, so gateways sent all that came. Those then waited for seconds in links and at the leader, were sent again after 800 ms, and were ruled on when their callers had been told `unknown`.
 We first blamed the wait for credit, which was wrong. We did not run again an earlier pair, in which a flood gave 25,000 and 30,000 verdicts a second with credit, and 32,000 and 48,000 before it.
 
-A gateway now [runs only so many transactions at once](../crates/roles/src/gateway/admission.rs), and the rest wait where they can be refused. The same flood, with next to no plain writes, in single
+A gateway now [runs only so many transactions at once](../crates/roles/src/gateway/admission/mod.rs), and the rest wait where they can be refused. The same flood, with next to no plain writes, in single
 runs on a machine whose host took one to five cores. The later build has some other work in it too.
 
 | regions | offered a second | commits a second, without and with | `unknown` a second | mean verdict, s |

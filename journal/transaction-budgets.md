@@ -35,7 +35,7 @@ The judge's own limit on its memory is gone: what it commits is within the budge
 
 Whatever is in the log is ahead of everybody, in every region and store. So from a cost of 4 KiB a write or transaction waits *before* it.
 
-- [A gateway](../crates/roles/src/gateway/admission.rs) runs about 1 MiB of each size class at once. The rest hold no evidence, cannot go stale,
+- [A gateway](../crates/roles/src/gateway/admission/mod.rs) runs about 1 MiB of each size class at once. The rest hold no evidence, cannot go stale,
   and can be told `refused`. They do not count towards the lateness by which it detects overload.
 - A leader takes 8 MiB of cost a second, shared evenly among the busy classes. That is about half of what one
   connection carried over 120 ms. From seven stripes on they share 48 MiB a second, so that three regions need over two seconds to fill the window.

@@ -31,7 +31,7 @@ A rebuilt region needs none of this, since it keeps only what was folded. A powe
 ## Two more holes
 
 - **Anybody can make up a bookmark.** A gateway took any block of the current generation on trust. A batch that named a made-up one would have turned the next power cut into a rebuild.
-  So a gateway names only blocks that it has seen sealed ([`sealed.rs`](../../crates/roles/src/gateway/sealed.rs)). A write with a made-up block now waits, as a read does.
+  So a gateway names only blocks that it has seen sealed ([`sealed.rs`](../../crates/roles/src/gateway/region/sealed.rs)). A write with a made-up block now waits, as a read does.
 - A gateway let a write go if each of its bookmark's blocks was in *some* hub's log. A hub that has been silent since a restore speaks of the lost branch. One hub must now have them all.
 
 ## Test

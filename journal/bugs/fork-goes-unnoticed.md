@@ -28,7 +28,7 @@ from a branch that was given up was honoured once the log was as long again. Bot
 - Each leader of the merger draws a random number for its term, since a restored cluster uses its terms again. A position belongs to the timeline of the fold that assigned it.
 - Hubs and stripe replicas keep where each timeline began, in their checkpoints. A mark that has been trimmed is compared with that.
 - Nobody is rebased onto a history that lacks its last position. A stripe replica also asks before it drops a mirror's batches, which may be the last copy.
-- A bookmark and a page token name their timeline. Joined bookmarks keep a point of each, so a later answer cannot hide a lost one. A [gateway](../../crates/roles/src/gateway/branch.rs) answers `invalid` to a point that is not in its history.
+- A bookmark and a page token name their timeline. Joined bookmarks keep a point of each, so a later answer cannot hide a lost one. A [gateway](../../crates/roles/src/gateway/region/branch.rs) answers `invalid` to a point that is not in its history.
 - A call whose bookmark is ahead of the gateway waits. After a heartbeat it asks for a barrier, and is `invalid` if the log is still shorter then. In a region that is cut off or behind, a `regional` write and
   a read at a position that the region has do not wait: their bookmark keeps the point, to be checked later.
 - A gateway that runs on through a restore starts afresh once most hubs contradict it.

@@ -14,8 +14,8 @@ for 131 s, until the run ended, and watches stopped. That breaks promise 19, sin
 ## Cause
 
 A store with a [full disk](../full-disks.md) stops applying, and still answers at the positions that it has. But only logs report their room to
-[the gateways](../../crates/roles/src/gateway/disk_pressure.rs), so writes are taken for as long as the logs have any. A query with no `at` is asked at
-[the region's head, or near it](../../crates/roles/src/gateway/querying.rs). After one more write no copy has that position, so each such query waits out its timeout,
+[the gateways](../../crates/roles/src/gateway/admission/disk_pressure.rs), so writes are taken for as long as the logs have any. A query with no `at` is asked at
+[the region's head, or near it](../../crates/roles/src/gateway/calls/read/mod.rs). After one more write no copy has that position, so each such query waits out its timeout,
 and is refused with "no copy of the store answered in time". A search needs every shard, so one full shard stops them all.
 
 Writes are refused only later, once the log that is kept for those copies has reached its budget. With every copy of a key-value, index, archive or stream shard full, on disks of 256 MiB,

@@ -14,7 +14,7 @@ the certifier's whole window in one report, so that position had already left it
 
 ## Fix
 
-A [pre-read](../../crates/roles/src/gateway/querying.rs) is never made before the position from which reads count as fresh.
+A [pre-read](../../crates/roles/src/gateway/calls/transact/mod.rs) is never made before the position from which reads count as fresh.
 
 ## What is left
 

@@ -16,7 +16,7 @@ A queue that stands serves the calls that it was about to refuse, so they reach 
 
 ## Fix
 
-Both are in [admission](../../crates/roles/src/gateway/admission.rs). A light transaction that has its pre-read goes ahead of those that have not; tokens and sessions keep their turns. All of the capacity is then served.
+Both are in [admission](../../crates/roles/src/gateway/admission/mod.rs). A light transaction that has its pre-read goes ahead of those that have not; tokens and sessions keep their turns. All of the capacity is then served.
 A text that will need a permit keeps back a quarter of a second of its wait for that. Of the 500, 19 then go in.
 
 ## Test

@@ -9,7 +9,7 @@ Those times were taken at the client, on busy cores, so the cause below may not 
 
 ## Cause
 
-A write may pass [three queues](../../crates/roles/src/gateway/admission.rs): for index credit, for the regional window, and its own. A read or a transaction may pass its own, its shards' and the sequencer's.
+A write may pass [three queues](../../crates/roles/src/gateway/admission/mod.rs): for index credit, for the regional window, and its own. A read or a transaction may pass its own, its shards' and the sequencer's.
 The wait started afresh in each, with up to 1.6 s, or half of the time that was left. In the test, on a simulated clock, 1,142 of 4,000 writes with a timeout of 3 s were refused after 1.7 s or more.
 
 ## Fix

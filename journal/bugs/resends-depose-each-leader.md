@@ -18,7 +18,7 @@ and its successor was sent it all again. [Dropping the copies](../a-return-under
 
 ## Fix
 
-[Resends go in portions.](../../crates/roles/src/gateway/resends.rs) All gateways together may have 8 MiB or 8,192 requests unread at one leader. A probe follows each full portion, and its echo releases the next.
+[Resends go in portions.](../../crates/roles/src/gateway/log/resends.rs) All gateways together may have 8 MiB or 8,192 requests unread at one leader. A probe follows each full portion, and its echo releases the next.
 That covers stripes' leaders too, and resends after a timeout, a refusal or a change of route. While no portion fills, nothing more is sent and nothing waits.
 
 | simulated, at 12 µs a submission | new terms | longest turn | without a verdict |

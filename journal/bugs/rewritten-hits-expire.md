@@ -7,7 +7,7 @@ An independent test of verdicts rewrote 1,000 hits with the same value of 9 KB. 
 Each suspect's last write is charged as copied before it is known to be a conflict, and 8 MiB of those end the check.
 
 ## Fix
-A gateway [repeats a search](../../crates/roles/src/gateway/old_searches.rs) if its transaction's hits, with their values, come to over 7 MiB, as it does an old one. The certifier then looks only at the writes after that. No rule for verdicts changes.
+A gateway [repeats a search](../../crates/roles/src/gateway/calls/transact/old_searches.rs) if its transaction's hits, with their values, come to over 7 MiB, as it does an old one. The certifier then looks only at the writes after that. No rule for verdicts changes.
 
 ## Not fixed yet
 8 MiB of rewrites that come between the repeat and the verdict still end the check. Charging only conflicts would mend that. But it changes verdicts, so it must begin at one fold on every certifier, and a fold does not say its edition.

@@ -14,7 +14,7 @@ So once the log was a whole timeout behind, the limit heard of no delay, and gre
 
 ## Fix
 
-A gateway [remembers](../../crates/roles/src/gateway/admission.rs) a light transaction that has timed out, for up to 5 s from when it was sent, and measures its verdict like any other. So a fault teaches it no more than it did with the default timeout.
+A gateway [remembers](../../crates/roles/src/gateway/admission/mod.rs) a light transaction that has timed out, for up to 5 s from when it was sent, and measures its verdict like any other. So a fault teaches it no more than it did with the default timeout.
 That alone cured timeouts of 400 ms or more. Shorter ones still freed their slots faster than the log worked. So such a transaction also keeps its slot until its verdict, or until a second after it was sent.
 
 In the same flood, 750 and then 500 of the log's 1,000 a second are served, and all of them from the third second. With timeouts of 20 ms, the log stays under half a second behind. Those are on a simulated clock too.

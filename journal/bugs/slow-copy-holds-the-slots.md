@@ -18,7 +18,7 @@ A copy that was only busy catches up and wins. One that is slow does not. If the
 A copy that slows down under a flood is never passed over at all. So for 200 ms in each 5 s, late gets move on although the slots are used up.
 
 Searches and histories at first stayed with a slow copy. Their costs vary too much for a late answer to say anything of the copy, and [a flood of them](search-flood-stops-every-region.md) must not reach other regions.
-So while such a shard's slots run out, a gateway [pings its copies](../../crates/roles/src/gateway/pings.rs) twice a second with an empty get, which does not queue behind searches. A local copy that twice in a row answers 150 ms after
+So while such a shard's slots run out, a gateway [pings its copies](../../crates/roles/src/gateway/stores/pings.rs) twice a second with an empty get, which does not queue behind searches. A local copy that twice in a row answers 150 ms after
 a current one is passed over, until it is prompt again. No search is sent twice for that, and the slots still bound how many are abroad.
 
 An answer to a ping clears no other suspicion. In a first version it did, and an index whose searches hung was given them back at each ping.

@@ -27,7 +27,7 @@ An independent review found that a cut of two minutes ended the lease. A gateway
 now takes the subscribers that it had to be waiting at its head. With real processes, one that came back 23 s after a cut of 135 s kept its place.
 
 That still left out a subscriber that a copy had never heard of: one that began in the cut or on an idle log, whose copy had restarted since, or that failed over to another region.
-So once a second, each gateway now [tells every copy of each shard](../../crates/roles/src/gateway/watches.rs), in every region, of the oldest subscriber that it has served or that is waiting. It does so with a query whose answer it ignores.
+So once a second, each gateway now [tells every copy of each shard](../../crates/roles/src/gateway/stores/retention.rs), in every region, of the oldest subscriber that it has served or that is waiting. It does so with a query whose answer it ignores.
 
 An independent review saw that a copy which was being seeded would be sent all that its donor had borrowed, whether or not its own disk had room. A test showed eight times the budget being sent. A checkpoint now holds only the budget.
 

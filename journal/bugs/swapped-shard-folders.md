@@ -13,7 +13,7 @@ A node that finds another's refuses to start, and changes nothing. A damaged sta
 `verify` compares the copies of each shard first. A sum that most of them do not share is hashed before it is added, so it cannot cancel, and the answer keeps its shape.
 
 ## Test
-[`last_copies.rs`](../../crates/cli/tests/processes/last_copies.rs): `a_role_is_never_given_the_folder_of_another_role_or_cluster`. [`gateway/reading.rs`](../../crates/roles/src/gateway/reading.rs): `two_shards_that_hold_each_others_data_do_not_pass_for_sound`.
+[`last_copies.rs`](../../crates/cli/tests/processes/last_copies.rs): `a_role_is_never_given_the_folder_of_another_role_or_cluster`. [`gateway/stores/digests.rs`](../../crates/roles/src/gateway/stores/digests.rs): `two_shards_that_hold_each_others_data_do_not_pass_for_sound`.
 [`test_s3.py`](../../testing/interop/test_s3.py): `test_a_node_refuses_an_archive_that_is_another_clusters`.
 
 ## Cost

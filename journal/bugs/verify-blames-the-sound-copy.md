@@ -16,7 +16,7 @@ Nothing is hashed unless two shards of one kind have copies that differ. With on
 If two such shards each have a tie, `verify` fails rightly, and may name a sound copy beside the bad ones.
 
 ## Test
-[`reading.rs`](../../crates/roles/src/gateway/reading.rs): `of_two_copies_that_differ_the_sound_one_keeps_its_sum`.
+[`reading.rs`](../../crates/roles/src/gateway/stores/digests.rs): `of_two_copies_that_differ_the_sound_one_keeps_its_sum`.
 
 ## Cost
 None.

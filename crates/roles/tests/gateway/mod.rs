@@ -7,6 +7,7 @@ mod harness;
 mod heavy;
 mod hedges;
 mod isolation;
+mod layers;
 mod memory;
 mod overload;
 mod pauses;

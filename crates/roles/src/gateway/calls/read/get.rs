@@ -1,0 +1,157 @@
+//! A get of some entities. If it is pipelined and one of its fields is hot, its reply then waits
+//! for a place in that field's chain, where it may be given the values that the link before it is
+//! to write.
+
+use meridian_model::api::{At, Error, Reply};
+use meridian_model::query::{EntityState, QueryAnswer};
+use meridian_model::{Cluster, Field, Key, Position, Selection, StoreKind};
+use meridian_protocol::turns::{LONGEST_READ_WAIT, TurnRequest, TurnSignal, WaitQueueId};
+
+use super::{Leeway, Merged, Question, Read};
+use crate::gateway::calls::held::HeldAnswer;
+use crate::gateway::calls::{Context, Event, Machine, Phase, SWEEP, Step};
+use crate::gateway::stores::ShardParts;
+use crate::gateway::stores::pages::{PageCursor, Snapshot};
+use crate::gateway::stores::plans::{self, GetLayout};
+
+pub(crate) struct Get {
+    read: Read<Entities>,
+    /// The queue of the hot field that a pipelined get reads.
+    wait_queue: Option<WaitQueueId>,
+    /// Set once the read is over, and its reply waits in that queue.
+    held: Option<Box<HeldAnswer>>,
+}
+
+struct Entities {
+    wanted: Vec<(Key, Selection)>,
+    store: StoreKind,
+    layout: GetLayout,
+}
+
+impl Entities {
+    fn plan_for(&mut self, cluster: &Cluster, store: StoreKind) -> ShardParts {
+        let (layout, queries) = plans::plan_get(cluster, store, &self.wanted);
+        (self.store, self.layout) = (store, layout);
+        queries
+    }
+}
+
+impl Question for Entities {
+    fn plan(&mut self, cluster: &Cluster, _: Option<&PageCursor>) -> Result<ShardParts, Error> {
+        Ok(self.plan_for(cluster, StoreKind::Kv))
+    }
+
+    fn plan_for_archive(
+        &mut self,
+        cluster: &Cluster,
+        _: (Position, Position),
+    ) -> Option<ShardParts> {
+        (self.store == StoreKind::Kv).then(|| self.plan_for(cluster, StoreKind::Archive))
+    }
+
+    fn merge(
+        &mut self,
+        answers: Vec<QueryAnswer>,
+        snapshot: &Snapshot,
+        _: &mut Context,
+    ) -> Result<Merged, Error> {
+        let states = plans::entities(&self.layout, answers)?;
+        let entities = self.wanted.drain(..).map(|(key, _)| key).zip(states).collect();
+        Ok(Merged::Reply(Reply::Read { position: snapshot.at, entities }))
+    }
+
+    fn empty(&self) -> Reply {
+        let entities = self.wanted.iter().map(|(key, _)| (key.clone(), EntityState::default()));
+        Reply::Read { position: Position::ZERO, entities: entities.collect() }
+    }
+
+    /// A few milliseconds would probably make a read of a hot entity stale.
+    fn leeway(&self, cx: &Context) -> Leeway {
+        let is_hot = self.wanted.iter().any(|(key, _)| cx.log.hot_fields().is_hot(key));
+        if is_hot { Leeway::IfDisksAreFull } else { Leeway::ToSaveWaiting }
+    }
+}
+
+impl Get {
+    pub(crate) fn new(
+        wanted: Vec<(Key, Selection)>,
+        at: At,
+        wait_queue: Option<WaitQueueId>,
+    ) -> Self {
+        let entities = Entities { wanted, store: StoreKind::Kv, layout: GetLayout::new() };
+        Self { read: Read::new(entities, at), wait_queue, held: None }
+    }
+
+    /// Returns the reply, unless it must wait for its place in a chain.
+    fn await_link(&mut self, reply: Reply, cx: &mut Context) -> Option<Reply> {
+        let (Some(wait_queue), &Reply::Read { position: read, .. }) = (self.wait_queue, &reply)
+        else {
+            return Some(reply);
+        };
+        if cx.charge(&reply).is_err() {
+            return Some(reply);
+        }
+        // The rest of its caller's time is for the commit.
+        let timeout = (cx.time_left() * 3 / 4).min(LONGEST_READ_WAIT);
+        let (id, idempotency_key, is_for_read) = (cx.log.spare_id(), None, true);
+        cx.log.request_turn(TurnRequest {
+            correlation_id: id,
+            wait_queue,
+            read,
+            idempotency_key,
+            timeout,
+            is_for_read,
+        });
+        self.read.stop(cx);
+        self.held = Some(HeldAnswer { id, answer: Ok(reply) }.hold(timeout + SWEEP, cx));
+        None
+    }
+
+    fn respond(&mut self, event: Event, cx: &mut Context) -> Step {
+        let (Some(held), Some(wait_queue)) = (&mut self.held, self.wait_queue) else {
+            let reply = self.read.step(event, cx)?;
+            return Ok(reply.and_then(|reply| self.await_link(reply, cx)));
+        };
+        match (&mut held.answer, event) {
+            (
+                Ok(Reply::Read { position, entities }),
+                Event::Signal(TurnSignal::Pending(pending)),
+            ) => {
+                let (position, entities) = (*position, std::mem::take(entities));
+                // Another field may have the same queue, and the caller no right to read it.
+                let is_read = |field: &Field| entities.iter().any(|it| it.0 == field.entity);
+                if pending.is_empty() || !pending.iter().all(|(field, _)| is_read(field)) {
+                    return Ok(Some(Reply::Read { position, entities }));
+                }
+                cx.log.remember_offer(wait_queue);
+                Ok(Some(Reply::PendingRead { position, entities, pending }))
+            }
+            (Ok(_), Event::Signal(TurnSignal::Full(hint))) => {
+                *held = HeldAnswer::refusal(held.id, hint, cx);
+                Ok(None)
+            }
+            (_, event) => held.step(&event, cx),
+        }
+    }
+}
+
+impl Machine for Get {
+    fn step(&mut self, event: Event, cx: &mut Context) -> Step {
+        let step = self.respond(event, cx);
+        if matches!(step, Ok(Some(_))) && !cx.call.is_slow {
+            cx.admission.note_get(cx.now - cx.call.proceeded);
+        }
+        step
+    }
+
+    fn phase(&self) -> Phase {
+        if self.held.is_some() { Phase::Turn } else { self.read.phase() }
+    }
+
+    fn stop(&self, cx: &mut Context) {
+        match &self.held {
+            Some(held) => cx.log.cancel(held.id),
+            None => self.read.stop(cx),
+        }
+    }
+}

@@ -1,0 +1,77 @@
+//! A page of a snapshot, in the order of its keys.
+
+use meridian_model::api::{Error, Reply};
+use meridian_model::query::{KeyFilter, Query, QueryAnswer};
+use meridian_model::{Cluster, Key, Name, Position, StoreKind};
+
+use super::{Leeway, Merged, Question};
+use crate::gateway::calls::Context;
+use crate::gateway::gone;
+use crate::gateway::stores::pages::{PageCursor, Snapshot};
+use crate::gateway::stores::{ShardParts, plans};
+
+pub(crate) struct Scan {
+    pub filter: KeyFilter,
+    pub after: Option<Key>,
+    pub after_attribute: Option<Name>,
+    pub limit: u32,
+    pub for_watch: bool,
+    /// Set while the archive is asked, because the key-value store keeps only these positions.
+    pub kept: Option<(Position, Position)>,
+}
+
+impl Scan {
+    fn plan_for(&self, cluster: &Cluster, store: StoreKind) -> ShardParts {
+        let (filter, after) = (self.filter.clone(), self.after.clone());
+        let (after_attribute, limit) = (self.after_attribute.clone(), self.limit);
+        let query = Query::Scan { filter, after, after_attribute, limit };
+        plans::plan_filtered(cluster.serving(store), &self.filter, &query)
+    }
+}
+
+impl Question for Scan {
+    const IS_KEPT_FOR_PAGES: bool = true;
+
+    fn plan(&mut self, cluster: &Cluster, _: Option<&PageCursor>) -> Result<ShardParts, Error> {
+        self.kept = None;
+        Ok(self.plan_for(cluster, StoreKind::Kv))
+    }
+
+    fn plan_for_archive(
+        &mut self,
+        cluster: &Cluster,
+        kept: (Position, Position),
+    ) -> Option<ShardParts> {
+        self.kept.replace(kept).is_none().then(|| self.plan_for(cluster, StoreKind::Archive))
+    }
+
+    fn merge(
+        &mut self,
+        answers: Vec<QueryAnswer>,
+        snapshot: &Snapshot,
+        cx: &mut Context,
+    ) -> Result<Merged, Error> {
+        if self.for_watch {
+            cx.stores.keep_changes_after_snapshot(&self.filter, snapshot.at);
+        }
+        if self.after.is_some() && self.kept.is_none() {
+            cx.stores.keep_values(snapshot.at);
+        }
+        plans::scan(snapshot.at, self.limit, answers).map(Merged::Reply)
+    }
+
+    fn empty(&self) -> Reply {
+        Reply::Scan { position: Position::ZERO, entities: Vec::new(), more: false, partial: false }
+    }
+
+    fn leeway(&self, _: &Context) -> Leeway {
+        Leeway::Never
+    }
+
+    /// A watch waits out refusals, and a long archive might never answer in time.
+    fn late(&self) -> Option<Error> {
+        let mut error = self.kept.map(|(oldest, newest)| gone(oldest, newest))?;
+        error.message += ", and the archive did not give a page within the timeout";
+        Some(error)
+    }
+}

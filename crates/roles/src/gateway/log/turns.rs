@@ -1,0 +1,95 @@
+//! The gateway's side of turns. A transaction on a hot field may wait twice: for entry before it is
+//! submitted, and in the field's wait queue after it is rejected. A pipelined read waits once it
+//! has its snapshot. The sequencer's leader ends each wait with a signal.
+//!
+//! Every wait also has a time limit, and ends if that leader is replaced. The call then goes on as
+//! if the field were cold.
+
+use std::collections::{BTreeMap, VecDeque};
+
+use meridian_model::{Instant, Peer};
+use meridian_protocol::turns::{TurnRequest, WaitQueueId};
+use meridian_protocol::{CorrelationId, Effect, LeaderHint, Message, SendTo};
+
+use super::Log;
+use crate::gateway::CallNumber;
+use crate::gateway::region::RegionState;
+
+const REMEMBERED_OFFERS: usize = 256;
+
+#[derive(Default)]
+pub(super) struct Turns {
+    /// The calls that have requested or claimed a turn, or are paused. One that has claimed a turn
+    /// does not wait until it is rejected.
+    pub(super) expecting: BTreeMap<CorrelationId, (CallNumber, Option<TurnWait>)>,
+    requests: Vec<TurnRequest>,
+    /// The queue of each of the last readers who were given pending values, and have sent no link.
+    offered: VecDeque<WaitQueueId>,
+}
+
+pub(super) struct TurnWait {
+    /// The leader that is to send the signal.
+    coordinator: Option<LeaderHint>,
+    until: Instant,
+}
+
+impl Log {
+    pub(crate) fn request_turn(&mut self, request: TurnRequest) {
+        self.turns.requests.push(request);
+    }
+
+    /// Has a call wait for a signal with this `id`, but no longer than `until`.
+    pub(crate) fn await_signal(
+        &mut self,
+        call: CallNumber,
+        id: CorrelationId,
+        until: Instant,
+        view: &RegionState,
+    ) {
+        let wait = TurnWait { coordinator: view.leader(None), until };
+        self.turns.expecting.insert(id, (call, Some(wait)));
+    }
+
+    /// The call that expects signals with this `id`.
+    pub(crate) fn expecting(&self, id: CorrelationId) -> Option<CallNumber> {
+        self.turns.expecting.get(&id).map(|(call, _)| *call)
+    }
+
+    /// The calls that wait for a signal, or for a pause to end.
+    pub(crate) fn awaiting_turns(&self) -> Vec<CallNumber> {
+        self.turns
+            .expecting
+            .values()
+            .filter_map(|(call, wait)| wait.as_ref().map(|_| *call))
+            .collect()
+    }
+
+    /// Forgets the pauses that have ended, and returns the calls whose waits no signal will end in
+    /// time.
+    pub(crate) fn overdue_turns(&mut self, now: Instant, view: &RegionState) -> Vec<CallNumber> {
+        self.pauses.expire(now);
+        let is_over = |wait: &TurnWait| now >= wait.until || wait.coordinator != view.leader(None);
+        let overdue =
+            self.turns.expecting.values().filter(|(_, it)| it.as_ref().is_some_and(is_over));
+        overdue.map(|(call, _)| *call).collect()
+    }
+
+    /// A reader in this queue has been given pending values.
+    pub(crate) fn remember_offer(&mut self, wait_queue: WaitQueueId) {
+        self.turns.offered.push_front(wait_queue);
+        self.turns.offered.truncate(REMEMBERED_OFFERS);
+    }
+
+    /// Returns whether such a reader has yet to send its link, and counts this as that link.
+    pub(crate) fn take_offer(&mut self, wait_queue: WaitQueueId) -> bool {
+        let at = self.turns.offered.iter().position(|it| *it == wait_queue);
+        at.and_then(|at| self.turns.offered.remove(at)).is_some()
+    }
+
+    pub(crate) fn flush_turns(&mut self, coordinator: Option<Peer>, effects: &mut Vec<Effect>) {
+        let requests = std::mem::take(&mut self.turns.requests);
+        if let Some(coordinator) = coordinator.filter(|_| !requests.is_empty()) {
+            effects.send(coordinator, Message::TurnRequests(requests));
+        }
+    }
+}
