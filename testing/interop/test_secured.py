@@ -86,8 +86,11 @@ def test_the_python_clients_keep_to_their_token(operator):
 
 
 def test_the_java_client_keeps_to_its_token(operator):
+    hosts = operator.dir / "hosts"
+    hosts.write_text(f"{operator.gateways()[0].partition(':')[0]} misnamed\n")
     passes_junit(
         "--select-class=meridian.client.SecuredClusterTest",
+        JAVA_TOOL_OPTIONS=f"-Djdk.net.hosts.file={hosts}",
         MERIDIAN_GATEWAY=operator.gateways()[0],
         MERIDIAN_CA=str(operator.dir / "secrets/ca.pem"),
         MERIDIAN_TOKEN=operator.read("depot-17.token"),

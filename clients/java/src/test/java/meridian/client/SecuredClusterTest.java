@@ -44,8 +44,8 @@ class SecuredClusterTest {
   @Test
   void aGatewayNeedsATrustedCertificateForItsName() throws Exception {
     assertRefusedFor("PKIX", Meridian.builder("https://" + GATEWAY));
-    // The certificate names 127.0.0.1.
-    assertRefusedFor("localhost", trusting(GATEWAY.replace("127.0.0.1", "localhost")));
+    // The certificate names only the gateway's address. The test's hosts file gives it this name.
+    assertRefusedFor("misnamed", trusting(GATEWAY.replaceFirst("^[^:]+", "misnamed")));
   }
 
   private static void assertRefusedFor(String reason, MeridianBuilder builder) throws Exception {
