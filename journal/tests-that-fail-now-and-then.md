@@ -90,3 +90,17 @@ The subscriber now has a server of its own, and the assertions are the same.
 
 `the_leader_of_a_sequencer_and_the_merger…` once failed before its fault, with "the sequencer's leadership never came to the merger's leader". Its setup asked the sequencer's leader to step down, up to 30 times.
 But a leader hands over to the fittest of the others, so two hubs can pass it between them for good. The setup now asks the sequencer's leader and the merger's in turn. In 33 runs that took at most three steps. The fault and its bound are the same.
+
+That still left the outcome to chance. `AdminCommand::HandOverTo` now names the successor, and the setup sends it once.
+
+## An address for each test
+
+Three of the failures above came from tests that shared the ports of 127.0.0.1, and [one race was left](bugs/stopped-demo-loses-its-ports.md). Tests held ports without listening,
+or searched for two in a row, in five different ways. Linux routes all of 127.0.0.0/8 to loopback, so each test process now takes the address that its process id gives, and counts its ports from 10,000.
+Nothing else binds that address, and outgoing connections come from 127.0.0.1. A random address would have collided about once in 1,400 runs, and an id cannot collide.
+
+Two things had assumed 127.0.0.1. A secured demo's control port uses its first node's certificate, so it now listens on that node's address. A Java test reached a gateway as `localhost`, and now has a hosts file.
+Tests of wildcard listeners, other programs' servers and the benchmark's own cluster still hold ports of 127.0.0.1, for as long as they need them.
+
+With these addresses, and with their folders in memory, 556 tests of sockets and processes ran once on 20 cores while the machine's load was between 130 and 237. Only the two that met the control port failed.
+That suggests that the shared disk, more than the cores, caused the 15 failures above. One run does not prove it.

@@ -17,3 +17,5 @@ Before, the two tests above failed, in one run of one. After, all four passed.
 Beside the same program, that failed one run of two. The suite takes about 20 of 7,000 ports a second, so we estimate one run in 5,000.
 
 **Cost.** None.
+
+**Since then,** [each test has had a loopback address of its own](../tests-that-fail-now-and-then.md#an-address-for-each-test), which ends that race and replaces `DemoProcess::resumable`.

@@ -3,7 +3,7 @@
 //!
 //! The hubs have nodes of their own, since a hub that shares one with its lane's stripes can never
 //! lose them. These tests go by the clock, so they are ignored unless asked for, and
-//! `cargo xtask test progress` runs them one at a time with nothing beside them.
+//! `cargo xtask test progress` runs them one at a time, on cores of their own.
 
 #![allow(clippy::disallowed_methods, clippy::disallowed_types, reason = "these tests do IO")]
 
