@@ -5,6 +5,7 @@
 //! [`CallNumber`]. It waits on one part at a time, and its [`Phase`] says which. The [`table`]
 //! gives every kind the same deadlines, and the same way to end.
 
+mod arrival;
 mod context;
 mod held;
 mod import;
@@ -12,7 +13,6 @@ mod read;
 mod stamp;
 mod table;
 mod transact;
-mod validation;
 mod verify;
 mod watch;
 mod write;

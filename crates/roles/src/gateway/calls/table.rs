@@ -1,4 +1,4 @@
-//! The table of calls in progress, and the one way in which each begins and ends.
+//! The table of calls in progress, and the one way in which each ends.
 //!
 //! Every call ends by its deadline, and then gives back all that it holds. **A call that has been
 //! sent is never told that it had no effect.** So whatever cuts a call short goes by its [`Phase`],
@@ -9,25 +9,14 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use meridian_flow::{Claim, Class};
-use meridian_model::api::{Call, CallRequest, CallResponse, Error, PlainWrite, Reply};
+use meridian_model::api::{CallRequest, CallResponse, Error, Reply};
 use meridian_model::query::KeyFilter;
-use meridian_model::{
-    Bookmark, Generations, Instant, Outcome, Position, SealedBlock, Stripe, limits,
-};
+use meridian_model::{Generations, Instant, Outcome, Position, SealedBlock, Stripe};
 use meridian_protocol::Effect;
 use meridian_protocol::hop::Hop;
-use smallvec::smallvec;
 
 use super::held::contended;
-use super::import::Import;
-use super::read::{Get, History, Read, Scan, Search};
-use super::stamp::Stamp;
-use super::transact::Transact;
-use super::validation::validate;
-use super::verify::Verify;
-use super::watch::Watch;
-use super::write::Write;
-use super::{Context, Event, Machine, OpenCall, Phase, Step};
+use super::{Context, Event, Machine, OpenCall, Phase, Step, arrival};
 use crate::gateway::log::{LogResult, Logged, NOTABLE, is_failure};
 use crate::gateway::region::Freshness;
 use crate::gateway::stores::Woken;
@@ -53,45 +42,13 @@ pub(crate) struct Calls {
     timings: Vec<Effect>,
 }
 
-struct Entry {
-    caller: CallId,
+/// A call and its machine, in one allocation.
+pub(super) struct Entry<M: ?Sized = dyn Machine> {
+    pub caller: CallId,
     /// Its key in the timers.
-    due: Instant,
-    call: OpenCall,
-    machine: Box<dyn Machine>,
-}
-
-fn machine_for(now: Instant, call: Call, parts: &Parts) -> Result<Box<dyn Machine>, Error> {
-    let cluster = parts.region.cluster();
-    Ok(match call {
-        Call::Write { idempotency_key, entity, changes, ack } => {
-            let write = PlainWrite { idempotency_key, entity, changes };
-            Box::new(Write::new(smallvec![write], ack, cluster))
-        }
-        Call::Writes { writes, ack } => Box::new(Write::new(writes.into(), ack, cluster)),
-        Call::Transact { idempotency_key, transaction } => {
-            Box::new(Transact::new(idempotency_key, transaction, cluster))
-        }
-        Call::Read { entities, at } => Box::new(Get::new(entities, at, None)),
-        Call::PipelinedRead { entities, at } => {
-            let wait_queue = parts.log.hot_fields().queue_of_read(now, &entities);
-            Box::new(Get::new(entities, at, wait_queue))
-        }
-        Call::Search { search, limit, page, at } => {
-            Box::new(Search::read(search, limit, (at, page), cluster)?)
-        }
-        Call::History { entity, limit, page, at } => {
-            Box::new(History::read(entity, limit, (at, page), cluster)?)
-        }
-        Call::Scan { filter, after, after_attribute, limit, at, for_watch } => {
-            let scan = Scan { filter, after, after_attribute, limit, for_watch, kept: None };
-            Box::new(Read::new(scan, at))
-        }
-        Call::Events { filter, after, limit } => Box::new(Watch::new(filter, after, limit)),
-        Call::Verify { resume } => Box::new(Verify::new(resume, cluster)?),
-        Call::Import { recipe } => Box::new(Import::Unsent { recipe }),
-        Call::Stamp => Box::new(Stamp),
-    })
+    pub due: Instant,
+    pub call: OpenCall,
+    pub machine: M,
 }
 
 impl Calls {
@@ -102,7 +59,8 @@ impl Calls {
         request: CallRequest,
         parts: &mut Parts,
     ) {
-        let mut entry = match self.open(now, (caller, from), request, parts) {
+        let mut entry = match arrival::open(now, &mut self.last_id, (caller, from), request, parts)
+        {
             Ok(entry) => entry,
             Err(error) => return self.finished.push((caller, Err(error))),
         };
@@ -114,35 +72,6 @@ impl Calls {
                 self.entries.insert(entry.call.id, entry);
             }
         }
-    }
-
-    fn open(
-        &mut self,
-        now: Instant,
-        (caller, from): (CallId, CallerId),
-        CallRequest { mut call, bookmark, timeout }: CallRequest,
-        parts: &mut Parts,
-    ) -> Result<Box<Entry>, Error> {
-        let cluster = parts.region.cluster();
-        let bookmark = bookmark.unwrap_or_else(|| Bookmark::at(cluster.id(), Position::ZERO));
-        validate(&call, &bookmark, &parts.region)?;
-        let id = CallNumber(self.last_id + 1);
-        let mut permit = parts.admission.enter(id, from, call.memory()).inspect_err(|_| {
-            let stripe =
-                call.plain_writes().next().map(|it| parts.region.cluster().stripe_of(it.1));
-            if stripe.is_some() || matches!(call, Call::Transact { .. }) {
-                note_failure(now, now, stripe, parts);
-            }
-        })?;
-        self.last_id = id.0;
-        call.take_fingerprint();
-        let machine = machine_for(now, call, parts)
-            .inspect_err(|_| parts.admission.leave(&mut permit, false))?;
-        let (started, proceeded, deadline) = (now, now, now + timeout.min(limits::TIMEOUT));
-        let (is_slow, freshness) = (false, Freshness::Unknown);
-        let open =
-            OpenCall { id, bookmark, started, proceeded, deadline, is_slow, freshness, permit };
-        Ok(Box::new(Entry { caller, due: deadline, call: open, machine }))
     }
 
     /// Runs one step of a call, unless it has ended.
@@ -363,7 +292,7 @@ impl Calls {
     }
 }
 
-fn note_failure(now: Instant, since: Instant, group: Option<Stripe>, parts: &mut Parts) {
+pub(super) fn note_failure(now: Instant, since: Instant, group: Option<Stripe>, parts: &mut Parts) {
     let has_room = parts.admission.log_has_room(group);
     parts.log.on_failed(since..now, group, parts.region.view(), has_room);
 }

@@ -1,0 +1,126 @@
+//! Gives a new call its permit and the machine of its kind. One that is malformed is refused before it
+//! takes anything of the gateway.
+
+use meridian_model::api::{Call, CallRequest, Error, PlainWrite};
+use meridian_model::{Bookmark, Instant, Position, limits};
+use smallvec::smallvec;
+
+use super::import::Import;
+use super::read::{Get, History, Read, Scan, Search};
+use super::stamp::Stamp;
+use super::table::{Entry, note_failure};
+use super::transact::Transact;
+use super::verify::Verify;
+use super::watch::Watch;
+use super::write::Write;
+use super::{Machine, OpenCall};
+use crate::gateway::admission::Admission;
+use crate::gateway::region::{Freshness, HomeRegion, RegionState};
+use crate::gateway::{CallId, CallNumber, CallerId, Parts};
+
+pub(super) fn open(
+    now: Instant,
+    last_id: &mut u64,
+    (caller, from): (CallId, CallerId),
+    CallRequest { mut call, bookmark, timeout }: CallRequest,
+    parts: &mut Parts,
+) -> Result<Box<Entry>, Error> {
+    let cluster_id = parts.region.cluster().id();
+    let bookmark = bookmark.unwrap_or_else(|| Bookmark::at(cluster_id, Position::ZERO));
+    validate(&call, &bookmark, &parts.region)?;
+    let id = CallNumber(*last_id + 1);
+    let permit = parts.admission.enter(id, from, call.memory()).inspect_err(|_| {
+        let stripe = call.plain_writes().next().map(|it| parts.region.cluster().stripe_of(it.1));
+        if stripe.is_some() || matches!(call, Call::Transact { .. }) {
+            note_failure(now, now, stripe, parts);
+        }
+    })?;
+    *last_id = id.0;
+    call.take_fingerprint();
+    let (started, proceeded, deadline) = (now, now, now + timeout.min(limits::TIMEOUT));
+    let (is_slow, freshness) = (false, Freshness::Unknown);
+    let open = OpenCall { id, bookmark, started, proceeded, deadline, is_slow, freshness, permit };
+    let (cluster, admission) = (parts.region.cluster(), &mut parts.admission);
+    let entry = Entry { caller, due: deadline, call: open, machine: () };
+    Ok(match call {
+        Call::Write { idempotency_key, entity, changes, ack } => {
+            let write = PlainWrite { idempotency_key, entity, changes };
+            entry.with(Write::new(smallvec![write], ack, cluster))
+        }
+        Call::Writes { writes, ack } => entry.with(Write::new(writes.into(), ack, cluster)),
+        Call::Transact { idempotency_key, transaction } => {
+            entry.with(Transact::new(idempotency_key, transaction, cluster))
+        }
+        Call::Read { entities, at } => entry.with(Get::new(entities, at, None)),
+        Call::PipelinedRead { entities, at } => {
+            let wait_queue = parts.log.hot_fields().queue_of_read(now, &entities);
+            entry.with(Get::new(entities, at, wait_queue))
+        }
+        Call::Search { search, limit, page, at } => {
+            entry.try_with(Search::read(search, limit, (at, page), cluster), admission)?
+        }
+        Call::History { entity, limit, page, at } => {
+            entry.try_with(History::read(entity, limit, (at, page), cluster), admission)?
+        }
+        Call::Scan { filter, after, after_attribute, limit, at, for_watch } => {
+            let scan = Scan { filter, after, after_attribute, limit, for_watch, kept: None };
+            entry.with(Read::new(scan, at))
+        }
+        Call::Events { filter, after, limit } => entry.with(Watch::new(filter, after, limit)),
+        Call::Verify { resume } => entry.try_with(Verify::new(resume, cluster), admission)?,
+        Call::Import { recipe } => entry.with(Import::Unsent { recipe }),
+        Call::Stamp => entry.with(Stamp),
+    })
+}
+
+impl Entry<()> {
+    fn with(self, machine: impl Machine + 'static) -> Box<Entry> {
+        let Self { caller, due, call, .. } = self;
+        Box::new(Entry { caller, due, call, machine })
+    }
+
+    /// Gives back the permit if there is no machine, because the call's page token is invalid.
+    fn try_with(
+        mut self,
+        machine: Result<impl Machine + 'static, Error>,
+        admission: &mut Admission,
+    ) -> Result<Box<Entry>, Error> {
+        let machine = machine.inspect_err(|_| admission.leave(&mut self.call.permit, false))?;
+        Ok(self.with(machine))
+    }
+}
+
+fn validate(call: &Call, bookmark: &Bookmark, region: &HomeRegion) -> Result<(), Error> {
+    let cluster = region.cluster();
+    call.validate(cluster.attributes()).map_err(|error| Error {
+        in_every_send: is_judged_alike_in_every_send(call, region.view()),
+        ..error
+    })?;
+    if let Call::Writes { writes, .. } = call {
+        if writes.len() < 2 || writes.iter().any(|it| it.entity != writes[0].entity) {
+            return Err(Error::invalid("a gateway takes many writes only if they are a run"));
+        }
+        call.validate_each_write(cluster.attributes())?;
+    }
+    if bookmark.cluster != cluster.id() {
+        return Err(Error::invalid("the bookmark or page token is from another cluster"));
+    }
+    let regions = cluster.regions().len();
+    if bookmark.unmerged.iter().any(|block| block.origin.region.index() >= regions) {
+        return Err(Error::invalid("the bookmark names a region that does not exist"));
+    }
+    Ok(())
+}
+
+/// A resend may have another `settled_below`. And a request that is not of this log may have run
+/// before a restore, when other attributes were transactional. An empty log may yet be restored.
+fn is_judged_alike_in_every_send(call: &Call, view: &RegionState) -> bool {
+    let key = call.idempotency_key();
+    let is_unrestored = view.has_progress() && view.restore().is_none();
+    match key.and_then(|key| key.stamp).map(|stamp| stamp.log) {
+        _ if key.is_some_and(|key| key.settled_below > key.id.sequence) => false,
+        Some(Some(log)) => view.stamp().log == Some(log),
+        Some(None) => is_unrestored,
+        None => is_unrestored && view.head() > Position::ZERO,
+    }
+}
