@@ -1,6 +1,7 @@
 //! The gateway role by itself. Each test plays its peers.
 
 mod admission;
+mod bookmarks;
 mod budgets;
 mod denials;
 mod harness;

@@ -38,8 +38,18 @@ pub(super) fn open(
     *last_id = id.0;
     call.take_fingerprint();
     let (started, proceeded, deadline) = (now, now, now + timeout.min(limits::TIMEOUT));
-    let (is_slow, freshness) = (false, Freshness::Unknown);
-    let open = OpenCall { id, bookmark, started, proceeded, deadline, is_slow, freshness, permit };
+    let (is_slow, freshness, held_up) = (false, Freshness::Unknown, None);
+    let open = OpenCall {
+        id,
+        bookmark,
+        started,
+        proceeded,
+        deadline,
+        is_slow,
+        freshness,
+        held_up,
+        permit,
+    };
     let (cluster, admission) = (parts.region.cluster(), &mut parts.admission);
     let entry = Entry { caller, due: deadline, call: open, machine: () };
     Ok(match call {

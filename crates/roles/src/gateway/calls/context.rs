@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use meridian_flow::{Claim, Class};
-use meridian_model::api::Error;
+use meridian_model::api::{At, Error};
 use meridian_model::query::{QueryAnswer, QueryBudget, QueryError};
 use meridian_model::{Bookmark, Instant, Key, Position, codec};
 use meridian_protocol::CorrelationId;
@@ -12,7 +12,7 @@ use serde::Serialize;
 use super::Step;
 use crate::gateway::admission::{Admission, ChangeWork, Permit};
 use crate::gateway::log::{Log, Payload};
-use crate::gateway::region::{Freshness, HomeRegion, Needs, Waiter};
+use crate::gateway::region::{Freshness, HomeRegion, Intent, Needs, Waiter};
 use crate::gateway::stores::{Answer, Gather, QueryOwner, ShardParts, Stores, first_budget};
 use crate::gateway::{CallNumber, Parts};
 
@@ -27,6 +27,8 @@ pub(super) struct OpenCall {
     /// It is heavy or has a costly query, so its time says nothing of the cluster's health.
     pub is_slow: bool,
     pub freshness: Freshness,
+    /// What it has asked of the region, for as long as the region has not let it go on.
+    pub held_up: Option<(At, Intent)>,
     pub permit: Permit,
 }
 
@@ -60,11 +62,13 @@ impl<'a> Context<'a> {
     /// The position at which the call may go on, or `None` if the region must first catch up. The
     /// call is then started again once it may have.
     pub(super) fn catch_up(&mut self, needs: &Needs) -> Result<Option<Position>, Error> {
+        self.call.held_up = Some((needs.at, needs.intent));
         let OpenCall { id, started, deadline, ref mut bookmark, ref mut freshness, .. } =
             *self.call;
         let mut waiter = Waiter { id, bookmark, freshness, started, deadline };
         let position = self.region.check(self.now, &mut waiter, needs)?;
         if position.is_some() {
+            self.call.held_up = None;
             self.set_freshness(Freshness::Unknown);
         } else if self.call.freshness == Freshness::Wanted {
             let barrier = self.log.submit(self.now, id, Payload::Barrier, None, self.region.view());

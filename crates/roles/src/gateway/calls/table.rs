@@ -123,6 +123,10 @@ impl Calls {
         self.timings.extend(hop.map(|hop| Effect::HopTime(hop, now - call.proceeded)));
         let (view, mut bookmark) = (parts.region.view(), entry.call.bookmark);
         view.settle(&mut bookmark);
+        let result = match (result, entry.call.held_up) {
+            (Err(error), Some(asked)) => Err(parts.region.blame_bookmark(error, &bookmark, asked)),
+            (result, _) => result,
+        };
         let response = |reply| CallResponse { reply, bookmark, stamp: Some(view.stamp()) };
         self.finished.push((entry.caller, result.map(response)));
     }

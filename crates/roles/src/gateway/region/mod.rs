@@ -3,6 +3,7 @@
 //! A call says what it [needs](Needs). The answer is a position to go on at, a refusal, or a place
 //! on the [waitlist](waitlist). A waiting call is woken only once what it waits for may have come.
 
+mod bookmark_hint;
 mod branch;
 mod former_log;
 mod readiness;
