@@ -186,7 +186,8 @@ pub(super) struct Submitter {
     /// The client name for requests that came without an id.
     alias: Key,
     next_id: CorrelationId,
-    pending: BTreeMap<CorrelationId, PendingSubmit>,
+    /// Boxed, since the map shifts its entries whenever the oldest is answered.
+    pending: BTreeMap<CorrelationId, Box<PendingSubmit>>,
     /// Nothing is due to be resent sooner.
     first_resend: Instant,
     outbox: SubmitOutbox,
@@ -272,7 +273,7 @@ impl Submitter {
         };
         self.outbox.send(now, self.region, id, &mut pending, view);
         self.first_resend = self.first_resend.min(pending.resend_at);
-        self.pending.insert(id, pending);
+        self.pending.insert(id, Box::new(pending));
         id
     }
 
@@ -353,7 +354,7 @@ impl Submitter {
     /// Looks for a better route to the leaders that have kept requests waiting.
     pub(super) fn heartbeat(&mut self, now: Instant, view: &RegionState, out: &mut Vec<Effect>) {
         let old = self.pending.values().take_while(|it| now - it.started >= SUSPECT_AFTER);
-        let late: BTreeSet<Option<Stripe>> = old.map(PendingSubmit::stripe).collect();
+        let late: BTreeSet<Option<Stripe>> = old.map(|it| it.stripe()).collect();
         let stripes = (0..self.stripes).map(|stripe| Some(Stripe(stripe)));
         for group in stripes.chain([None]) {
             if let Some(leader) = view.leader(group) {

@@ -89,7 +89,8 @@ pub(super) struct QueryRouter {
     pub(super) hedges: HedgePolicy,
     pings: Pings,
     next_id: CorrelationId,
-    pending: BTreeMap<CorrelationId, PendingQuery>,
+    /// Boxed, since the map shifts its entries whenever the oldest is answered.
+    pending: BTreeMap<CorrelationId, Box<PendingQuery>>,
     slots: QuerySlots,
     /// When a call last had to wait for each shard.
     crowded: BTreeMap<ShardId, Instant>,
@@ -157,7 +158,7 @@ impl QueryRouter {
             pending.queue(now, &mut self.slots);
         }
         pending.light_shard().inspect(|shard| self.ping(now, *shard));
-        self.pending.insert(id, pending);
+        self.pending.insert(id, Box::new(pending));
         id
     }
 
@@ -226,7 +227,7 @@ impl QueryRouter {
 
     /// Tells the copy that is working on it to stop, unless that is the one which has `answered`.
     fn remove(&mut self, id: CorrelationId, answered: Option<Peer>) -> Option<CallNumber> {
-        let PendingQuery { owner, request, copy, phase, slot, .. } = self.pending.remove(&id)?;
+        let PendingQuery { owner, request, copy, phase, slot, .. } = *self.pending.remove(&id)?;
         slot.inspect(|claim| self.slots.leave(claim));
         if request.budget > QueryBudget::Light
             && phase == QueryPhase::Asked
@@ -243,7 +244,12 @@ impl QueryRouter {
             QueryTarget::AnyCopy(kind, shard) => cluster.copies(self.home, kind, shard).is_empty(),
             QueryTarget::Exactly(copy) => !cluster.has(copy),
         };
-        self.pending.values().filter(is_gone).map(|pending| pending.owner.call).collect()
+        self.pending
+            .values()
+            .map(Box::as_ref)
+            .filter(is_gone)
+            .map(|pending| pending.owner.call)
+            .collect()
     }
 
     /// The calls that have a costly query. One may come more than once.
@@ -338,7 +344,7 @@ impl QueryRouter {
     ) -> Option<CallNumber> {
         let is_current =
             |it: &&mut PendingQuery| it.phase == QueryPhase::Asked && it.request.budget == spent;
-        let pending = self.pending.get_mut(&id).filter(is_current)?;
+        let pending = self.pending.get_mut(&id).map(Box::as_mut).filter(is_current)?;
         // A remote try costs a long round trip, and a holder has one slot of either of the two largest budgets.
         let is_last_try = from.region() != self.home && spent > QueryBudget::Light;
         let budget = if is_last_try { QueryBudget::Unlimited } else { spent.next() };
@@ -448,9 +454,9 @@ impl QueryRouter {
     /// The first copy keeps its query, and its timeout; but it gets no new ones until it answers.
     fn hedge(&mut self, now: Instant) {
         let is_light = |pending: &&PendingQuery| pending.request.budget == QueryBudget::Light;
-        let unanswered = |id| self.pending.get(&id).filter(is_light);
+        let unanswered = |id| self.pending.get(&id).map(Box::as_ref).filter(is_light);
         while let Some(id) = self.hedges.next_late(now, |id| unanswered(id).is_some()) {
-            let PendingQuery { target, request, copy: first, .. } = &self.pending[&id];
+            let PendingQuery { target, request, copy: first, .. } = &*self.pending[&id];
             self.copies.mark_late(now, *first, request.once);
             if let QueryTarget::AnyCopy(kind, shard) = *target
                 && let Some(second) = self.copies.second((kind, shard), *first)
