@@ -32,9 +32,20 @@ The order of effects was kept, so a seed's trace had to stay the same. It did, f
 |---|---|---|
 | files that implement `Gateway` | 17 | 2 |
 | `unreachable!` for a kind of call | 17 | 0 |
-| lines | 7,185 | 9,400 |
+| lines | 7,185 | 9,500 |
 
 **The guess that it would be no longer was wrong.** The shared `Task` was short because every function could reach everything. Each machine now lists its own states and says how to stop each, and each part has methods where there were open fields.
+
+Instructions were counted by callgrind, for 5,000 calls in batches of 50, given to the role by its tests' harness. They include that harness, and are from the `dev` profile with the system's allocator.
+
+| thousands of instructions for each | write | get | transaction | get of `latest`, across 16 advances of the log |
+|---|---|---|---|---|
+| before | 25.0 | 19.1 | 30.5 | 59.1 |
+| in parts | 25.4 | 19.6 | 31.3 | 27.0 |
+| with a call and its machine in one allocation | 25.2 | 19.3 | 31.1 | 26.7 |
+| with pending submissions and queries boxed | 24.5 | 18.6 | 30.4 | 25.4 |
+
+So dividing the gateway cost 1 to 2% by itself, in copies of the permit and the events. The last row wins that back, by a change that the old code could have had too. Only the waking is a gain of the design.
 
 ## What was left: memory is still charged twice
 
