@@ -84,7 +84,8 @@ def test_a_slow_reads_answer_does_not_hide_a_write_that_overtook_it(demo, own, k
     with demo.fault("cut", "west"):
         assert not once_served(lambda: send(overtaken_read, "east-1"))["exists"]
         assert len(guide["kept"]) == 2
-        with pytest.raises(Refused):
-            send(api.read, "east-1")
+        for node in "east-1", "west-1":
+            with pytest.raises(Refused, match="bookmark covers regional writes"):
+                send(api.read, node)
     assert once_served(lambda: send(api.read, "east-1"))["exists"]
     assert len(guide["kept"]) == 1

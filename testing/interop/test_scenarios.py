@@ -427,6 +427,26 @@ def test_a_bookmark_is_honoured_by_leaving_a_region_that_is_cut_off(scene: Scene
         assert reader.get(own) == 1
 
 
+@pytest.mark.parametrize("nodes", [["west-1"], ["west-1", "east-1"], ["east-1"]], ids="+".join)
+def test_a_call_that_its_bookmark_holds_up_in_a_cut_says_so(
+    scene: Scene, own: str, nodes: list[str]
+) -> None:
+    def blames_bookmark(call: Callable[[], Any]) -> bool:
+        with pytest.raises(Failed, match="refused") as failed:
+            call()
+        return "bookmark covers regional writes" in failed.value.message
+
+    client = scene.client(*map(scene.direct, nodes))
+    west = scene.stack.enter_context(scene.demo.client("west"))
+    read = partial(client.do, "get", BRIEFLY, entity=f"{own}untouched", attribute="n")
+    transact = partial(client.transact, ["increment", f"{own}untouched", "n"], timeout=BRIEFLY)
+    with scene.demo.fault("cut", "west"):
+        settled(west, lambda: west.write_regional(update(own).set(n=1)))
+        client.do("join", bookmark=west.bookmark)
+        for call in read, transact:
+            eventually("the refusal names the bookmark", partial(blames_bookmark, call))
+
+
 def test_a_refusal_is_reported_though_later_sends_are_lost(scene: Scene, own: str) -> None:
     script = Script(then=lose_call)
     client = scene.client(scene.faulty(read=script))
