@@ -22,7 +22,7 @@ We measured CPU seconds, because the machine was shared and its load was between
 | part | CPU seconds | note |
 |---|---|---|
 | installing nextest | 254 | It is built unoptimised, beside the tests. |
-| the sweep, 4,728 seeds | about 7,000 | This is estimated from six seeds of each family. The release build took about 7,800 for 4,610 seeds, by another sample. |
+| the sweep, 4,728 seeds | over 8,250 | We stopped that run before its end. Six seeds of each family had suggested 7,000, and a like sample gave 7,800 for the release build. |
 | interop, 953 cases | 2,250 | This includes installing its tools. |
 | processes, 556 tests | 1,200 | The 163 tests of the command used 0.47 cores each, on average. |
 | disks, 39 tests | 700 | |
@@ -33,7 +33,7 @@ We measured CPU seconds, because the machine was shared and its load was between
 | choice | taken | not taken, and why |
 |---|---|---|
 | the runner | cargo-nextest, from crates.io | Our own had no timeouts, and scheduled whole programs. Nextest's binaries are on GitHub and conda-forge, which not every machine reaches. |
-| the sweep's build | The one that the tests use, with overflow checks and debug assertions | A release build would have to save 831 CPU s, and the samples show no saving. We did not time the two on the same seeds. |
+| the sweep's build | The one that the tests use, with overflow checks and debug assertions | A release build would have to save 831 CPU s, and would check less. We did not time the two on the same seeds. |
 | the paths that a sweep must reach | They are required of the same first seeds as before | To require them of a whole family would ask less. |
 | the next release | Cargo's `build-dir` shares the dependencies, and `--target-dir` keeps the binary apart | A target folder of its own would build every dependency again. |
 | interop | A worker for every three cores, and a file at a time | With work stealing, tests would run out of order on a module's fixture. `test_secured.py` replaces its cluster's secrets in its last test. |

@@ -95,7 +95,7 @@ That still left the outcome to chance. `AdminCommand::HandOverTo` now names the 
 
 ## An address for each test
 
-Three of the failures above came from tests that shared the ports of 127.0.0.1, and [one race was left](bugs/stopped-demo-loses-its-ports.md). Tests held ports without listening,
+Several of the failures above point to tests that shared the ports of 127.0.0.1, and [one race was left](bugs/stopped-demo-loses-its-ports.md). Tests held ports without listening,
 or searched for two in a row, in five different ways. Linux routes all of 127.0.0.0/8 to loopback, so each test process now takes the address that its process id gives, and counts its ports from 10,000.
 Nothing else binds that address, and outgoing connections come from 127.0.0.1. A random address would have collided about once in 1,400 runs, and an id cannot collide.
 
