@@ -18,8 +18,8 @@ public final class RequestId {
   private final String holder;
 
   RequestId(String client, long sequence, long settledBelow, Stamp stamp, String holder) {
-    if (sequence < 0 || settledBelow < 0) {
-      throw new InvalidRequestException("a sequence cannot be negative");
+    if (client.isEmpty() || settledBelow < 0 || sequence < settledBelow) {
+      throw new InvalidRequestException("an id needs a name, and 0 <= settledBelow <= sequence");
     }
     this.client = Json.requireUnicode(client);
     this.sequence = sequence;
@@ -71,7 +71,11 @@ public final class RequestId {
     return new RequestId(client, other, settledBelow, stamp, holder);
   }
 
-  /** The same id, which also lets the cluster forget the outcomes of sequences below this one. */
+  /**
+   * The same id, which also lets the cluster forget the outcomes of sequences below this one.
+   *
+   * @throws InvalidRequestException if that would include the id's own sequence
+   */
   public RequestId withSettledBelow(long lowestOpen) {
     return new RequestId(client, sequence, lowestOpen, stamp, holder);
   }

@@ -4,6 +4,8 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collections;
+import java.util.IdentityHashMap;
+import java.util.Iterator;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
@@ -40,6 +42,7 @@ final class Transactor<T, E extends Exception> {
           CompletionStage.class,
           Flow.Publisher.class,
           BaseStream.class,
+          Iterator.class,
           Runnable.class,
           Callable.class,
           Supplier.class);
@@ -165,7 +168,7 @@ final class Transactor<T, E extends Exception> {
   }
 
   private static boolean isCausedBy(Throwable thrown, Throwable cause) {
-    Set<Throwable> visited = Collections.newSetFromMap(new java.util.IdentityHashMap<>());
+    Set<Throwable> visited = Collections.newSetFromMap(new IdentityHashMap<>());
     while (thrown != null && visited.add(thrown)) {
       thrown = thrown.getCause();
     }

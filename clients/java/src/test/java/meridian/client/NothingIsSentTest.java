@@ -7,6 +7,7 @@ import static org.junit.jupiter.api.Assertions.assertThrows;
 import java.io.IOException;
 import java.math.BigDecimal;
 import java.util.Arrays;
+import java.util.Iterator;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
@@ -66,9 +67,18 @@ class NothingIsSentTest {
   }
 
   @Test
+  void anIdThatNoGatewayWouldTakeIsRefusedBeforeItCanBeSaved() {
+    RequestId id = db.newId("scanner-9", 42);
+    assertThrows(InvalidRequestException.class, () -> db.newId("", 42));
+    assertThrows(InvalidRequestException.class, () -> id.withSettledBelow(43));
+    assertThrows(InvalidRequestException.class, () -> id.withSettledBelow(42).withSequence(41));
+  }
+
+  @Test
   void aFunctionThatLeavesItsWorkForLaterDoesNotCommit() {
     Supplier<Integer> lambda = () -> 1;
-    for (Object later : List.of(new CompletableFuture<>(), Stream.of(1), lambda)) {
+    Iterator<Integer> lazy = Stream.of(1).iterator();
+    for (Object later : List.of(new CompletableFuture<>(), Stream.of(1), lazy, lambda)) {
       assertThrows(
           InvalidRequestException.class,
           () ->
