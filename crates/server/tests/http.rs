@@ -371,6 +371,17 @@ async fn a_body_that_seems_late_because_the_clock_leapt_may_be_sent_again() {
 }
 
 #[tokio::test]
+async fn a_body_that_is_cut_short_on_its_way_may_be_sent_again() {
+    let cluster = TestCluster::start().await;
+    let mut socket = TcpStream::connect(cluster.address(0)).await.unwrap();
+    socket.write_all(b"POST /v1/write HTTP/1.1\r\nContent-Length: 40\r\n\r\n{").await.unwrap();
+    socket.shutdown().await.unwrap();
+    let mut received = String::new();
+    socket.read_to_string(&mut received).await.unwrap();
+    assert!(received.contains("HTTP/1.1 503") && received.contains("retry_after_ms"), "{received}");
+}
+
+#[tokio::test]
 async fn many_writes_succeed_or_fail_one_by_one_and_are_resent_safely() {
     let cluster = TestCluster::start().await;
     let write = |sequence: u64, attribute: &str| {

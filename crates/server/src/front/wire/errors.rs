@@ -20,6 +20,11 @@ pub(crate) fn late_body() -> Error {
     Error::new(Code::Unavailable, "the body took too long to arrive").retry_after(Duration::ZERO)
 }
 
+/// The connection broke, which says nothing about the request, so the error is retryable.
+pub(crate) fn short_body() -> Error {
+    Error::new(Code::Unavailable, "the body was cut short").retry_after(Duration::ZERO)
+}
+
 /// The front end's own reason for ending a request's body, if it had one.
 pub(crate) fn why_cut_off(error: &axum::Error) -> Option<Error> {
     let mut causes = std::iter::successors(Some(error as &dyn std::error::Error), |it| it.source());

@@ -19,7 +19,9 @@ use meridian_model::api::{CallResponse, Error};
 
 use crate::front::bridge::FrontEnd;
 use crate::front::bridge::memory::MemoryCharge;
-use crate::front::wire::errors::{HttpError, error_text, json_response, late_body, why_cut_off};
+use crate::front::wire::errors::{
+    HttpError, error_text, json_response, late_body, short_body, why_cut_off,
+};
 use crate::front::wire::session::upgrade;
 use crate::front::wire::sse;
 
@@ -108,9 +110,7 @@ async fn receive(front: &FrontEnd, body: Body) -> Result<(Vec<u8>, MemoryCharge)
     while seen <= DRAIN_BYTES
         && let Some(chunk) = chunks.next().await
     {
-        let chunk = chunk.map_err(|error| {
-            why_cut_off(&error).unwrap_or_else(|| Error::invalid("the body was cut short"))
-        })?;
+        let chunk = chunk.map_err(|error| why_cut_off(&error).unwrap_or_else(short_body))?;
         seen += chunk.len();
         if seen <= BODY_BYTES && charge.is_ok() {
             drop(charge);
