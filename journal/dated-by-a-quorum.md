@@ -55,7 +55,8 @@ The price is that one in 100,000 folds of earlier releases has such a time by ch
 A longer period would make that rarer, and would refuse more right times before each real undated span.
 
 ## What 0.3.0 had found doubtful
-Those entries have no mark, so dropping the spans would turn a refusal into a wrong answer. They are still read from its checkpoints, backups and restores, and are still refused. Nothing adds to them.
+Those entries have no mark, so dropping the spans would turn a refusal into a wrong answer. They are still read from its checkpoints, backups and restores, and are still refused.
+A span that no checkpoint had yet is [found again in its folds](check-of-the-third-edition.md#a-quick-upgrade-lost-doubtful-times), as far as times stood still. Nothing else adds to them.
 That keeps about 60 lines, and the message that carries them, which a hub of 0.3.0 sends in any case. Keeping only the end of the last span was turned down: it needs the same path, and would refuse all the right times before it.
 
 ## What it gives up

@@ -1,13 +1,27 @@
 //! Reads the times that release 0.3.0 had found doubtful, from the end of the merger's checkpoint.
 //!
 //! That release left no mark on the entries, so its spans are all that keeps a read at such a time
-//! from a wrong answer. They are carried from one checkpoint to the next, and none is ever added.
+//! from a wrong answer. They are carried from one checkpoint to the next, and only that release's
+//! own folds add to them.
 
 use std::time::Duration;
 
 use meridian_model::{Date, DateSpan, DateSpans, LogTime};
 use meridian_protocol::records::FoldDates;
 use serde::{Deserialize, Serialize};
+
+/// Release 0.3.0 took a date that was this far behind the last fold's time for a step back.
+const STEP: Duration = Duration::from_secs(5);
+
+/// Adds the times that stood still under a leader of release 0.3.0, which marked no fold. A fold that
+/// follows that release's last checkpoint is the only record of them.
+pub(crate) fn note_standstill(spans: &mut DateSpans, dates: FoldDates) {
+    let FoldDates { proposed: after, merged: before, .. } = dates;
+    let covers = |it: &DateSpan| it.after <= after && before <= it.before;
+    if before - after > STEP && !before.is_undated() && !spans.iter().any(covers) {
+        spans.insert(DateSpan { after, before });
+    }
+}
 
 /// The layout is that release's. Only `misdated` is filled when it is written again.
 #[derive(Default, Serialize, Deserialize)]

@@ -1,6 +1,7 @@
 //! This crate's tests are linked as one program. List each new file or folder here.
 
 mod backlog;
+mod former_doubts;
 mod merge_lag;
 mod sequencer;
 mod stripe;

@@ -23,7 +23,7 @@ pub type DateSpans = BTreeSet<DateSpan>;
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Caveats {
-    /// Release 0.3.0 found that these name no position for certain. No later release adds any.
+    /// These name no position for certain, since release 0.3.0 may have misdated their entries.
     pub doubtful_times: DateSpans,
     /// The entry of each restore in its history. The position just before one was skipped.
     pub restores: BTreeSet<Position>,

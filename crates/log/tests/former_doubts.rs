@@ -1,0 +1,56 @@
+//! What a merger makes of folds that release 0.3.0 dated, and that no checkpoint covers.
+
+use std::time::Duration;
+
+use meridian_log::{Calendar, ClockQuorum, Merger};
+use meridian_model::codec::{self, Trailing};
+use meridian_model::{Date, Instant, Lane, Peer, Region};
+use meridian_protocol::SendIntervals;
+use meridian_protocol::disk::TapeId;
+use meridian_protocol::records::{Fold, FoldDates};
+use meridian_replication::DiskQueue;
+
+use crate::support;
+
+fn seconds(count: u64) -> Date {
+    Date::ZERO + Duration::from_secs(count)
+}
+
+/// The spans that a lone merger doubts after folds with these proposed dates and these times.
+fn doubted_after(folds: &[(Date, Date)]) -> Vec<(Date, Date)> {
+    let (me, disk) = (Peer::Hub { region: Region(0), lane: Lane(0) }, &mut DiskQueue::default());
+    let mut merger = Merger::new(
+        support::group_of_one(TapeId::Folds, me, disk),
+        ClockQuorum::among([me].into_iter(), me),
+        Calendar::among([me].into_iter(), me),
+        Vec::new(),
+        SendIntervals::of(&support::cluster(1)),
+        Instant::ZERO,
+    );
+    let mut folds = folds.iter();
+    for now in (0..100).map(|turn| Instant::from_micros(100_000 * turn)) {
+        if merger.group.elected().is_some()
+            && let Some(&(proposed, merged)) = folds.next()
+        {
+            let dates = Trailing(Some(FoldDates { proposed, merged, timeline: Date::ZERO }));
+            merger.group.propose(codec::encode(&Fold { dates, ..Fold::default() }).into());
+        }
+        merger.tick(now, &[], disk, &mut Vec::new());
+        support::sync(&mut merger.group, disk, now);
+    }
+    assert_eq!(folds.len(), 0);
+    merger.doubtful_times.iter().map(|span| (span.after, span.before)).collect()
+}
+
+#[test]
+fn times_are_refused_from_when_an_unmarked_fold_began_to_stand_still() {
+    let folds = [(30, 30), (10, 30), (11, 30), (29, 30), (31, 31), (50, 50), (40, 50)];
+    let folds = folds.map(|(proposed, merged)| (seconds(proposed), seconds(merged)));
+    assert_eq!(doubted_after(&folds), [(seconds(10), seconds(30)), (seconds(40), seconds(50))]);
+}
+
+#[test]
+fn a_marked_fold_and_a_slight_step_back_add_no_span() {
+    let folds = [(seconds(29), seconds(30)), (seconds(10), seconds(30).next_undated())];
+    assert_eq!(doubted_after(&folds), []);
+}
