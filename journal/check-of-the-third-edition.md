@@ -22,7 +22,7 @@ This release does the same with [any such date](dated-by-a-quorum.md#what-it-giv
 ## Rolling one node of an edition-1 cluster by mistake
 
 The node never becomes ready, and logs that its peers have an older format. The rest go on, and no ack was lost. But the `status` of 0.3.0 says that no node can go back, and advises `upgrade finish`, which then fails. The new `status` blames the node's network.
-In fact the node can go back to 0.3.0, before or after that failed command, and `upgrade finish` then works. Stopping every node and starting them all with the new binary works too. The changelog now says so.
+In fact the node can go back to 0.3.0, before or after that failed command, and `upgrade finish` then works. The changelog now says so.
 
 ## What held
 
@@ -35,7 +35,7 @@ In fact the node can go back to 0.3.0, before or after that failed command, and 
 | A retention changes no answer. | It passed over an undated span. | Each time kept its position, or became `too_old`. |
 | No copy on S3 that is needed is deleted. | An archive moved away and back while its deletion was held up. A cluster was put back, and another was founded again from the same file, beside an archive with later writes. | The late deletion was fenced. Both archives with later writes were kept, and `status` named them. |
 | No row in PostgreSQL that is needed is deleted. | A second cluster, and a second node under either spelling of the URL, asked for a schema in use. Nodes were replaced and removed. | All three were refused. The rows stayed through a replacement, and went with a removal. |
-| A resharded region serves as before. | Both builds went through eight patterns of dead hubs, cuts and restarts. | They differed in one, which is described below. |
+| A resharded region serves as before. | Both builds went through nine patterns of dead hubs, cuts and restarts. | They differed in one, which is described below. |
 | An interrupted backup is whole, and goes on. | Six runs to S3 were killed at random puts, while one request in eight was throttled, or lost its answer. | The last finished backup always passed its check. The restored state, times and 300 histories equalled the source's. |
 
 ## Limits that were seen
