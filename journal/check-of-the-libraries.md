@@ -34,6 +34,9 @@ Inside, `Delivery` and `Call` share many mutable fields, and `Request<?>` in `Un
 - Java made ids with an empty name, or with `settled_below` above their own sequence. The second kind was unknown in every send, and Python and Go could not read either. They are now refused when they are made.
 - A gateway answered `invalid` to a body that was cut short, as when a TCP proxy passes on half a close. A library then told its caller to fix a sound request. The answer is now `refused`, which the libraries resend.
 
+After these fixes, the Java run was repeated on a new build. It had 2,753 broken connections, 16,445 acked writes that each ran once, 2,722 without effect that never ran, and no `invalid`.
+`recorded.py` also passed on that build, for seed 2 and 60 s, with 18 faults.
+
 ## What was found and left
 
 - A write that takes its key from an attribute can still write under `_meridian/`, as [third-edition](third-edition.md#reserved-names) says. The limits page now says so too. Plain writes, many writes, named keys in transactions and `import` all refuse the prefix.
