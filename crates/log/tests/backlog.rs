@@ -28,8 +28,6 @@ struct MergerHarness {
     blocks: Tape,
     /// What each voter reports every heartbeat, unless it is silent.
     reports: Vec<Option<Readiness>>,
-    /// Added to every queue on every other heartbeat.
-    noise: Duration,
     folded: [BlockNumber; 3],
     now: Instant,
 }
@@ -72,8 +70,8 @@ impl MergerHarness {
             live_timeline,
         };
         let reports = vec![Some(report.clone()); 9];
-        let (backlogs, (noise, folded, now)) = (BacklogLimiter::new(3, 9), Default::default());
-        let mut leader = Self { backlogs, blocks, reports, noise, folded, now };
+        let (backlogs, (folded, now)) = (BacklogLimiter::new(3, 9), Default::default());
+        let mut leader = Self { backlogs, blocks, reports, folded, now };
         leader.run(1);
         leader.reports[WEST].fill(None);
         leader.run(seconds);
@@ -93,10 +91,7 @@ impl MergerHarness {
             if self.now.as_micros().is_multiple_of(HEARTBEAT.as_micros() as u64) {
                 for (voter, report) in (0..).zip(self.reports.clone()) {
                     let from = Peer::Hub { region: Region(voter / 3), lane: Lane(voter % 3) };
-                    let Some(mut report) = report else { continue };
-                    if self.now.as_micros().is_multiple_of(2 * HEARTBEAT.as_micros() as u64) {
-                        report.queue += self.noise;
-                    }
+                    let Some(report) = report else { continue };
                     self.backlogs.on_readiness(self.now, from, report);
                 }
             }
@@ -184,29 +179,27 @@ fn it_gathers_speed_while_there_is_no_queue_and_never_goes_slower_than_it_was_wr
     let mut leader = MergerHarness::after_partition(60, BLOCKS);
     assert!(leader.speed_after(0) < 2.0, "it starts slowly");
     assert!(leader.speed_after(2) > 4.0);
-    leader.set_reports(0..2, |report| report.queue = Duration::from_secs(1));
+    leader.backlogs.live_queue = Duration::from_secs(1);
     assert_eq!(leader.speed_after(20), 1.25);
-    leader.set_reports(0..1, |report| report.queue = Duration::ZERO);
-    assert!(leader.speed_after(6) > 2.0, "one whose queue has stood for long is passed over");
-    leader.set_reports(3..4, |report| report.queue = Duration::from_secs(1));
-    assert_eq!(leader.speed_after(1), 1.25);
+    leader.backlogs.live_queue = Duration::ZERO;
+    assert!(leader.speed_after(6) > 2.0);
 }
 
-/// See journal/a-backlog-by-capacity.md.
 #[test]
-fn queues_that_come_and_go_do_not_hold_a_backlog_at_its_least_speed() {
+fn a_backlog_is_folded_no_faster_than_its_ceiling() {
     let mut leader = MergerHarness::after_partition(60, BLOCKS);
-    leader.noise = Duration::from_millis(80);
-    assert!(leader.speed_after(5) > 8.0, "noise held the backlog back");
+    assert_eq!(leader.speed_after(10), 10.0);
 }
 
-/// The others are busier than in the cut, when the leader learned what was usual.
 #[test]
-fn nor_does_a_short_queue_that_stands_even_at_that_speed() {
-    let mut leader = MergerHarness::after_partition(60, BLOCKS);
-    leader.set_reports(0..WEST.start, |report| report.queue = Duration::from_millis(20));
-    assert!(leader.speed_after(0) < 1.5);
-    assert!(leader.speed_after(4) > 4.0);
+fn a_backlog_yields_before_plain_writes_do_but_not_to_a_short_queue() {
+    for (millis, is_slowed) in [(20, false), (45, true)] {
+        let mut leader = MergerHarness::after_partition(60, BLOCKS);
+        leader.backlogs.live_queue = Duration::from_millis(millis);
+        assert!(leader.speed_after(0) < 1.5);
+        let speed = leader.speed_after(4);
+        assert!(if is_slowed { speed == 1.25 } else { speed > 4.0 }, "{millis} ms: {speed}");
+    }
 }
 
 #[test]
@@ -230,11 +223,11 @@ fn nor_does_it_yield_to_the_only_index_that_is_left() {
 }
 
 #[test]
-fn a_voter_that_falls_silent_counts_as_a_full_queue() {
+fn one_silent_voter_in_each_region_does_not_slow_a_backlog() {
     let mut leader = MergerHarness::after_partition(60, BLOCKS);
     assert!(leader.speed_after(3) > 4.0);
-    leader.reports[0] = None;
-    assert_eq!(leader.speed_after(1), 1.25);
+    (leader.reports[0], leader.reports[EAST.end]) = (None, None);
+    assert!(leader.speed_after(1) > 4.0);
 }
 
 #[test]
@@ -244,23 +237,6 @@ fn the_limit_goes_once_the_region_is_caught_up() {
     leader.run(1);
     let (folded, blocks) = (Some(leader.folded[2]), leader.blocks.committed());
     assert_eq!(leader.backlogs.limit(leader.now, Region(2), folded, blocks), None);
-}
-
-#[test]
-fn a_queue_that_was_there_before_does_not_slow_it_unless_it_slows_plain_writes() {
-    for (noisy, is_slowed) in [(2, false), (6, true)] {
-        let mut leader = MergerHarness::after_partition(60, 0);
-        let west = leader.reports[WEST.start].clone();
-        leader.reports[WEST].fill(None);
-        leader.set_reports(0..noisy, |report| report.queue = Duration::from_millis(45));
-        leader.run(10);
-        leader.set_reports(0..WEST.start, |report| report.ready.fill(BlockNumber(BLOCKS)));
-        leader.reports[WEST].fill(west);
-        let speed = leader.speed_after(4);
-        assert!(if is_slowed { speed == 1.25 } else { speed > 4.0 }, "{noisy} noisy: {speed}");
-        leader.set_reports(0..noisy, |report| report.queue = Duration::from_millis(200));
-        assert_eq!(leader.speed_after(20), 1.25, "a queue that it may have caused is not usual");
-    }
 }
 
 /// How long a lone voter takes to fold a million entries that are ready, and in how many folds.

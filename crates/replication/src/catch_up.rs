@@ -3,8 +3,7 @@
 //! A backlog takes the [capacity](Capacity) that live traffic leaves. Only a queue that stands lowers
 //! that, so a sender that is late, or a receiver that is noisy, keeps its rate. The region's new writes
 //! are queued behind the backlog, so it always moves somewhat faster than it was written.
-//! A short queue that stays even at that speed, as records do for a slow sync, is not held against it.
-//! See `journal/a-backlog-by-capacity.md`.
+//! See `journal/a-backlog-by-live-calls.md`.
 
 use std::time::Duration;
 
@@ -17,12 +16,21 @@ use meridian_model::{Instant, LogTime, codec};
 const SLOWEST: f64 = 1.25;
 /// The same after a brief outage, when callers are still waiting.
 const SLOWEST_AWAITED: f64 = 4.0;
+/// A backlog is folded no faster, so a cut of ten minutes takes at least 67 s to make up. Stages that are
+/// busy slow live calls before any queue stands.
+const FASTEST_FOLDED: f64 = 10.0;
+/// The queue that folding a backlog may cause for live calls. It yields before plain writes do.
+const LIVE_QUEUE: Duration = Duration::from_millis(40);
+/// The queue that sending a backlog may cause at the receiver's disk.
+const DISK_QUEUE: Duration = Duration::from_millis(8);
+/// A queue at that disk beyond this counts against a backlog, whatever its cause.
+const MAX_EXCUSED: Duration = Duration::from_millis(50);
 /// The least rate, however slowly the backlog was written.
 const LEAST_BYTES_PER_S: f64 = 1e6;
 /// The write rate is averaged over about this many records.
 const RECORDS: f64 = 100.0;
 /// Stores are filled only this far, since one that is full has a queue.
-const MOST_BUSY: f64 = 0.93;
+const MOST_BUSY: f64 = 0.91;
 /// While a queue stands the estimate is what is done, and so hovers within this of the least speed.
 const NEAR_SLOWEST: f64 = 1.15;
 /// Credit is saved for no longer, or spending it would itself cause a queue.
@@ -38,6 +46,8 @@ const STALLED: Duration = Duration::from_millis(200);
 pub struct CatchUpCredit {
     capacity: Capacity,
     per_s: f64,
+    /// Its ceiling, as a multiple of the rate at which the backlog was written.
+    fastest: Option<f64>,
     /// When all that has been spent will have been earned.
     paid_at: Instant,
     spent: Meter,
@@ -52,14 +62,24 @@ pub struct CatchUpCredit {
 }
 
 impl CatchUpCredit {
-    /// The queue that a backlog may cause.
-    pub const TARGET: Duration = Duration::from_millis(8);
-    /// A queue beyond this counts against a backlog, whatever its cause.
-    pub const MAX_EXCUSED: Duration = Duration::from_millis(50);
+    /// For the merger's leader, which reports only queues that the hubs have seen stand.
+    pub fn for_folding(now: Instant) -> Self {
+        let credit = Self::new(now, LIVE_QUEUE);
+        Self {
+            capacity: credit.capacity.trusting_queues(),
+            fastest: Some(FASTEST_FOLDED),
+            ..credit
+        }
+    }
 
-    pub fn new(now: Instant) -> Self {
+    /// For one follower in another region, whose disk takes live writes too.
+    pub(crate) fn for_sending(now: Instant) -> Self {
+        Self::new(now, DISK_QUEUE)
+    }
+
+    fn new(now: Instant, target: Duration) -> Self {
         let capacity = Capacity::new(Profile {
-            target: Self::TARGET,
+            target,
             start: LEAST_BYTES_PER_S,
             least: LEAST_BYTES_PER_S,
             floor: 0.0,
@@ -74,6 +94,7 @@ impl CatchUpCredit {
         Self {
             capacity,
             per_s,
+            fastest: None,
             paid_at,
             spent,
             next_round: now,
@@ -84,21 +105,16 @@ impl CatchUpCredit {
         }
     }
 
-    /// See [`Capacity::trusting_queues`].
-    #[must_use]
-    pub fn trusting_queues(self) -> Self {
-        Self { capacity: self.capacity.trusting_queues(), ..self }
-    }
-
-    /// Call it with each queue that is reported. Returns how much of that going slower would not remove.
-    pub fn unavoidable_part(&mut self, queue: Duration) -> Duration {
+    /// Call it with each queue that a follower's disk shows. Returns how much of that going slower would
+    /// not remove, as when records wait for a slow sync.
+    pub(crate) fn unavoidable_part(&mut self, queue: Duration) -> Duration {
         let (rounds, longest) = &mut self.slowest;
         if queue > STALLED {
             self.slowest = Default::default();
         } else if *rounds >= SLOWEST_ROUNDS {
             self.unavoidable = std::mem::take(&mut self.slowest).1;
         } else if *rounds >= DRAINING_ROUNDS {
-            *longest = queue.clamp(*longest, Self::MAX_EXCUSED);
+            *longest = queue.clamp(*longest, MAX_EXCUSED);
         }
         self.unavoidable.min(queue)
     }
@@ -115,7 +131,8 @@ impl CatchUpCredit {
         let written_per_s = self.written.0 / self.written.1.max(ROUND).as_secs_f64();
         let speed = if is_awaited { SLOWEST_AWAITED } else { SLOWEST };
         let (usable, least) = (self.capacity.usable(), speed * written_per_s);
-        self.per_s = usable.max(least);
+        let most = self.fastest.map_or(usable, |it| LEAST_BYTES_PER_S.max(it * written_per_s));
+        self.per_s = usable.min(most).max(least);
         let is_slowest = done > 0 && usable <= least.max(LEAST_BYTES_PER_S) * NEAR_SLOWEST;
         let (rounds, longest) = self.slowest;
         self.slowest =

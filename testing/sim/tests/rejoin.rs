@@ -84,6 +84,12 @@ fn it_does_not_slow_for_disks_whose_syncs_are_slow_at_any_load() {
     assert_merged(Bottleneck::SlowSyncs, 2 * UNHINDERED_S);
 }
 
+/// Among many machines, some are always slow. Calls go round them, and so must a backlog.
+#[test]
+fn a_backlog_does_not_wait_for_one_slow_machine_in_each_other_region() {
+    assert_merged(Bottleneck::SlowMachines, UNHINDERED_S);
+}
+
 /// Promise 20. The west needs nothing from that copy. A straggler is waited for for 10 s.
 #[test]
 fn it_does_not_wait_for_one_slow_copy_of_a_store() {

@@ -179,6 +179,12 @@ impl FlowControl {
         self.allocator.status(Shared::KvApply).usage.busy_share()
     }
 
+    /// The longest queue that a transaction meets. A slow machine that calls go round has no part in it.
+    pub(super) fn live_queue(&self) -> Duration {
+        let stages = [Shared::Cores, Shared::Hubs, Shared::Stripes, Shared::KvApply];
+        stages.map(|it| self.allocator.status(it).usage.queue).into_iter().max().unwrap_or_default()
+    }
+
     pub(super) fn status(&self) -> Vec<ResourceStatus> {
         Shared::ALL.map(|resource| self.allocator.status(resource)).into()
     }

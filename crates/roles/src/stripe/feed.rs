@@ -86,12 +86,6 @@ impl Feed {
         self.publisher.tick(now, &mut source, effects);
     }
 
-    /// Transactions do not wait for a copy in PostgreSQL.
-    pub(super) fn queue(&self) -> Option<Duration> {
-        let counts = |store: Peer| is_urgent(store) && self.cluster.postgres(store).is_none();
-        self.serving_queues().filter(|(store, _)| counts(*store)).map(|(_, queue)| queue).max()
-    }
-
     /// Tells the region's hubs of each store, with its queue as that is seen from here, which includes
     /// the sockets. No writer waits for a copy in PostgreSQL.
     pub(super) fn report_usages(&self, region: Region, effects: &mut Vec<Effect>) {
