@@ -6,13 +6,13 @@
 
 use super::index::LogIndex;
 use super::item::WRITES_AT;
-use crate::space::DiskStatus;
+use crate::space::SpaceMonitor;
 
 /// On a disk that is short of room, this many bytes may be copied to free one.
 pub(super) const MOST_COPIED: u64 = 8;
 /// On any other, a byte is copied only to free this many.
 const LEAST_FREED: u64 = 4;
-/// A disk is short of room once only one part in this many is free.
+/// A disk is never short of room while more than one part in this many is free.
 const SHORT_AT: u64 = 4;
 /// Less than this many files' worth is not worth freeing.
 const LEAST_FILES: u64 = 4;
@@ -20,7 +20,13 @@ const LEAST_FILES: u64 = 4;
 const SMALL_BYTES: u64 = 64 << 10;
 
 /// Whether some of the oldest files, all before `current`, hold enough that is dead.
-pub(super) fn is_due(index: &LogIndex, current: u64, file_bytes: u64, disk: DiskStatus) -> bool {
+pub(super) fn is_due(
+    index: &LogIndex,
+    current: u64,
+    file_bytes: u64,
+    space: &SpaceMonitor,
+) -> bool {
+    let disk = space.status();
     let Some(oldest) = index.oldest_record().filter(|oldest| *oldest < current) else {
         return false;
     };
@@ -28,7 +34,9 @@ pub(super) fn is_due(index: &LogIndex, current: u64, file_bytes: u64, disk: Disk
     if index.live_bytes(oldest) > SMALL_BYTES.max(disk.free_bytes / 2) {
         return false;
     }
-    let is_short = disk.free_bytes < disk.bytes / SHORT_AT;
+    // Copying is costly, so it can wait for as long as the log has room to double.
+    let log_bytes: u64 = index.files.values().map(|extent| u64::from(extent.end)).sum();
+    let is_short = disk.free_bytes < (space.reserve() + log_bytes).min(disk.bytes / SHORT_AT);
     let (mut all, mut live) = (0, 0);
     index.files.range(oldest..current).any(|(file, extent)| {
         all += u64::from(extent.end - WRITES_AT);

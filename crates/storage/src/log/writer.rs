@@ -194,8 +194,8 @@ impl LogWriter {
     pub(super) fn carry_records_forward(&mut self) -> Result<u32, RoleFailure> {
         let reader = Arc::clone(&self.reader);
         let index = reader.index();
-        let (current, disk) = (self.current.number, self.space.status());
-        if !compaction::is_due(&index, current, file_bytes(&self.space), disk) {
+        let current = self.current.number;
+        if !compaction::is_due(&index, current, file_bytes(&self.space), &self.space) {
             return Ok(0);
         }
         let file = index.oldest_record().expect("a record is to be moved");

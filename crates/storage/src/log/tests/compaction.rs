@@ -55,6 +55,13 @@ fn one_record_at_the_front_keeps_few_files_and_costs_little() {
     assert!(written < DISK_BYTES * 11 / 10, "{written} bytes were written");
 }
 
+/// The stores fill most of a disk, and what is left is still several times the log's size.
+#[test]
+fn a_small_log_is_not_copied_again_and_again_on_a_disk_that_is_mostly_full() {
+    let (_, written) = turn_over(DISK_BYTES / 32 / RECORD_BYTES as u64, DISK_BYTES / 4 - 1);
+    assert!(written < DISK_BYTES * 3 / 2, "{written} bytes were written");
+}
+
 #[test]
 fn records_are_not_moved_without_room_for_them() {
     for (free, is_moved) in [(8 * RECORD_BYTES, true), (RECORD_BYTES, false)] {
