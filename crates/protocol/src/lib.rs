@@ -4,6 +4,7 @@
 //! A [`Role`] is a state machine with no IO of its own. A node hosts it with sockets, disks and
 //! timers, and the simulator hosts the same code with simulated ones. Start with [`records`].
 
+mod departure;
 pub mod dependencies;
 pub mod disk;
 mod fitness;
@@ -26,6 +27,7 @@ mod unpacked;
 mod unreadable;
 pub mod work;
 
+pub use departure::{DepartureReason, LeaderDeparture};
 pub use fitness::{Advantage, Fitness, Obstacles};
 pub use flow::{CoresUsage, Demand, FlowMessage, RegionFlow, Subscription};
 pub use intervals::{PeerCounts, SendIntervals};

@@ -9,10 +9,10 @@ use meridian_model::{
 };
 use serde::{Deserialize, Serialize};
 
-use crate::Message;
 use crate::disk::{DiskChange, SyncId};
 use crate::hop::Hop;
 use crate::status::Status;
+use crate::{LeaderDeparture, Message};
 
 /// A deterministic state machine with no IO.
 ///
@@ -131,6 +131,8 @@ pub enum Effect {
     Write { changes: Vec<DiskChange>, sync: Option<SyncId> },
     /// For the metrics.
     HopTime(Hop, Duration),
+    /// For the node's log, and the metrics.
+    LeaderLeft(LeaderDeparture),
     /// A hub has found this configuration in a committed fold.
     Configured(Arc<Cluster>),
 }

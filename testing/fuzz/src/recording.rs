@@ -151,7 +151,10 @@ impl Recording {
             } => {
                 self.records.extend(records.iter().map(|record| (*tape, record.clone())));
             }
-            Effect::Send { .. } | Effect::HopTime(..) | Effect::Configured(_) => {}
+            Effect::Send { .. }
+            | Effect::HopTime(..)
+            | Effect::LeaderLeft(_)
+            | Effect::Configured(_) => {}
             Effect::Write { changes, .. } => {
                 for change in changes {
                     if let DiskChange::Append { tape, records, .. } = change {

@@ -159,6 +159,8 @@ async fn a_cluster_from_init_serves_once_bootstrapped_and_after_its_leader_is_st
     while get(&cluster.nodes()[host].api, "/readyz").await != (503, "stopping\n".into()) {}
     assert!(nodes[host].0.wait().unwrap().success());
     assert!(logged("transferred leadership")[0]["groups"].as_u64() > Some(0));
+    let departures = logged("no longer leading");
+    assert!(departures.iter().any(|it| it["reason"] == "handover_on_request"), "{departures:?}");
     let successor = ClusterStatus::take(&cluster).await.merger_leader();
     assert!(successor.is_some(), "nobody waits for an election");
     let status = succeed(root, "status");

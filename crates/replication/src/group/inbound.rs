@@ -9,7 +9,7 @@ use std::time::Duration;
 
 use meridian_model::{Index, Instant, Peer};
 use meridian_protocol::timing::FAILURE_TIMEOUT;
-use meridian_protocol::{ForkCheck, RaftEnvelope, ReplicaState};
+use meridian_protocol::{DepartureReason, ForkCheck, RaftEnvelope, ReplicaState};
 use raft::StateRole;
 use raft::eraftpb::MessageType::{self, *};
 use raft::eraftpb::{EntryType, Message as RaftMessage};
@@ -119,6 +119,7 @@ impl RaftGroup {
             MsgAppend if self.config.wide_area => self.hold_at_gate(now, message),
             _ => self.node.step(message),
         }
+        self.explain_departure(DepartureReason::HigherTerm, Some(from));
     }
 
     /// Passes on, in order, the appends that `gate` admits.
@@ -136,7 +137,9 @@ impl RaftGroup {
                 return;
             }
             let (append, _) = self.gated.pop_front().expect("there is a front");
+            let sender = self.members[append.from as usize - 1].peer;
             self.node.step_gated(self.without_committed(append));
+            self.explain_departure(DepartureReason::HigherTerm, Some(sender));
         }
     }
 

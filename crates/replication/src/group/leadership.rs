@@ -12,7 +12,7 @@ use std::time::Duration;
 
 use meridian_model::{Index, Instant, Lane, Peer};
 use meridian_protocol::timing::FAILURE_TIMEOUT;
-use meridian_protocol::{Advantage, Fitness, Obstacles, ReplicaState};
+use meridian_protocol::{Advantage, DepartureReason, Fitness, Obstacles, ReplicaState};
 
 use super::leader::NEARLY_CAUGHT_UP;
 use super::{MemberState, RaftGroup};
@@ -63,7 +63,13 @@ pub(super) enum LeaderTransfer {
     Considered(Instant),
     /// The leader proposes nothing, so that `to` can catch up. It stops asking well before it
     /// resumes: a successor that campaigned later would depose it, and yet lack the records to win.
-    Begun { to: usize, invites_until: Instant, waits_until: Instant, is_retry: bool },
+    Begun {
+        to: usize,
+        reason: DepartureReason,
+        invites_until: Instant,
+        waits_until: Instant,
+        is_retry: bool,
+    },
 }
 
 impl RaftGroup {
@@ -150,10 +156,10 @@ impl RaftGroup {
                 self.node.send_timeout_now(to, self.node.last_index())
             }
             (
-                LeaderTransfer::Begun { to, invites_until, is_retry: false, .. },
+                LeaderTransfer::Begun { to, reason, invites_until, is_retry: false, .. },
                 Some((Advantage::FewerObstacles, fitter)),
             ) if fitter == to && self.caught_up_too_late(now, to, invites_until) => {
-                self.begin_transfer(now, to, true)
+                self.begin_transfer(now, to, reason, true)
             }
             (LeaderTransfer::Begun { waits_until, .. }, _) if now < waits_until => {}
             (LeaderTransfer::Begun { .. }, _) | (_, None) => {
@@ -165,7 +171,7 @@ impl RaftGroup {
                     if self.is_optional(advantage, to) {
                         self.stall_detector.note_hand_over(now);
                     }
-                    self.begin_transfer(now, to, false);
+                    self.begin_transfer(now, to, DepartureReason::Fitter(advantage), false);
                 }
             }
         }
@@ -179,7 +185,7 @@ impl RaftGroup {
         let named = local.filter(|(_, member)| lane.is_none() || member.peer.lane() == lane);
         let fittest = named.min_by_key(|(_, member)| member.fitness).map(|(at, _)| at);
         if let Some(to) = fittest.filter(|_| self.is_leader() && !self.is_transferring()) {
-            self.begin_transfer(now, to, false);
+            self.begin_transfer(now, to, DepartureReason::Asked, false);
         }
     }
 
@@ -305,12 +311,18 @@ impl RaftGroup {
             && now >= invites_until + FAILURE_TIMEOUT / 2 + round_trip.unwrap_or_default()
     }
 
-    fn begin_transfer(&mut self, now: Instant, to: usize, is_retry: bool) {
+    fn begin_transfer(&mut self, now: Instant, to: usize, reason: DepartureReason, is_retry: bool) {
         let round_trip = self.members[to].round_trip.unwrap_or_default();
         let invites_until = now + FAILURE_TIMEOUT / 2 + round_trip / 2;
         let waits_until =
             invites_until + FAILURE_TIMEOUT / 2 + round_trip * 3 / 2 + 2 * self.timer.sync_time;
-        self.set_transfer(LeaderTransfer::Begun { to, invites_until, waits_until, is_retry });
+        self.set_transfer(LeaderTransfer::Begun {
+            to,
+            reason,
+            invites_until,
+            waits_until,
+            is_retry,
+        });
         self.node.send_timeout_now(to, self.node.last_index());
     }
 

@@ -31,6 +31,7 @@
 use std::time::Duration;
 
 use meridian_model::{Index, Instant, Peer};
+use meridian_protocol::DepartureReason;
 use meridian_protocol::ReplicaState::{self, Empty, Registered, Restored, Unregistered, Vouched};
 use meridian_protocol::timing::{FAILURE_TIMEOUT, HEARTBEAT};
 
@@ -149,6 +150,7 @@ impl RaftGroup {
         {
             self.node.leave_term(term);
             self.members[suspension.member()].reinstated_through = suspension.index;
+            self.explain_departure(DepartureReason::Waiver, None);
         }
     }
 

@@ -10,7 +10,7 @@ use bytes::Bytes;
 use meridian_model::{Index, Instant, Lane, Peer, Region};
 use meridian_protocol::disk::SyncId;
 use meridian_protocol::{
-    AdminCommand, BootId, Effect, Message, RaftEnvelope, ReplicaState, SyncNotice,
+    AdminCommand, BootId, Effect, LeaderDeparture, Message, RaftEnvelope, ReplicaState, SyncNotice,
 };
 use meridian_replication::{FitnessInputs, LinkMonitor, RaftGroup, RaftGroupConfig};
 use protobuf::Message as _;
@@ -58,6 +58,7 @@ pub(crate) struct GroupHarness {
     pub sent: Vec<InFlightMessage>,
     /// Each with its sender. None arrives unless a test replays it.
     pub sync_notices: Vec<(usize, SyncNotice)>,
+    pub departures: Vec<LeaderDeparture>,
     committed: BTreeMap<Index, Bytes>,
     boots: u64,
     is_mirrored: bool,
@@ -111,6 +112,7 @@ impl GroupHarness {
             loses: |_| false,
             sent: Vec::new(),
             sync_notices: Vec::new(),
+            departures: Vec::new(),
             committed: BTreeMap::new(),
             boots: size as u64,
             is_mirrored,
@@ -331,6 +333,9 @@ impl GroupHarness {
 
     fn post(&mut self, from: usize, effects: Vec<Effect>, among: &[usize]) {
         for effect in effects {
+            if let Effect::LeaderLeft(departure) = effect {
+                self.departures.push(departure);
+            }
             if let Effect::Send { message: Message::SyncNotice(_, sync_notice), .. } = effect {
                 self.sync_notices.push((from, sync_notice));
             }

@@ -2,6 +2,7 @@
 
 mod choosing;
 mod deaf_leaders;
+mod departures;
 mod disk;
 mod following;
 mod founding;

@@ -1,4 +1,5 @@
-//! Logs changes in the health and leadership of a node's roles, which do no IO and so cannot log.
+//! Logs changes in the health of a node's roles, and the elections that they win. Roles do no IO, and so
+//! cannot log.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
@@ -28,8 +29,7 @@ pub(crate) async fn log_changes(admin: Arc<Admin>) {
             }
             *was_trouble = trouble;
             if status.status.is_some() {
-                let (lost, won) = (was_led.difference(&led), led.difference(was_led));
-                lost.for_each(|(group, term)| info!(role, group, term, "no longer leading"));
+                let won = led.difference(was_led);
                 won.for_each(|(group, term)| info!(role, group, term, "leading"));
                 *was_led = led;
             }

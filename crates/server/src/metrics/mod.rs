@@ -39,6 +39,7 @@ pub(crate) struct Metrics {
     new_file_seconds: Durations,
     written_bytes: Counters,
     damaged_disks: Counters,
+    leader_departures: Counters,
 }
 
 #[derive(Clone, Default)]
@@ -59,9 +60,15 @@ pub(crate) struct LoopMetrics {
     pub(crate) damaged_disks: Counter,
     pub(crate) calls: CallMetrics,
     hops: [DurationHistogram; Hop::ALL.len()],
+    leader_departures: Counters,
 }
 
 impl LoopMetrics {
+    pub(crate) fn count_departure(&self, role: Peer, group: &str, reason: &str) {
+        let more = vec![("group", group.to_owned()), ("reason", reason.to_owned())];
+        self.leader_departures.get_or_create(&[labels(role), more].concat()).inc();
+    }
+
     pub(crate) fn hop(&self, hop: Hop) -> &DurationHistogram {
         &self.hops[hop as usize]
     }
@@ -80,6 +87,7 @@ impl Default for Metrics {
             slow_syncs: Family::default(),
             written_bytes: Family::default(),
             damaged_disks: Family::default(),
+            leader_departures: Family::default(),
         }
     }
 }
@@ -89,6 +97,7 @@ impl Metrics {
         LoopMetrics {
             calls: self.calls.clone(),
             hops: self.hops.clone(),
+            leader_departures: self.leader_departures.clone(),
             seconds: self.loop_seconds.get_or_create_owned(&labels(role)),
             damaged_disks: self.damaged_disks.get_or_create_owned(&labels(role)),
         }
@@ -177,6 +186,8 @@ impl Metrics {
         add("log_written_bytes", "Bytes written to a role's log", &self.written_bytes);
         let help = "Times that a role restarted empty, or stopped, because its data was damaged";
         add("damaged_disks", help, &self.damaged_disks);
+        let help = "Times that a replica stopped leading its group, by the reason";
+        add("leader_departures", help, &self.leader_departures);
         let mut add = |name, help, times: &Durations| registry.register(name, help, times.clone());
         add("loop_seconds", "Duration of one iteration of a role's event loop", &self.loop_seconds);
         add("log_sync_seconds", "Time to write and sync one batch", &self.sync_seconds);

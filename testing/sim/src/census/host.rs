@@ -265,7 +265,7 @@ impl CensusHost {
         }
         for effect in effects {
             match effect {
-                Effect::HopTime(..) | Effect::Configured(_) => {}
+                Effect::HopTime(..) | Effect::LeaderLeft(_) | Effect::Configured(_) => {}
                 Effect::Send { to, message } => self.send(pid, to, message),
                 Effect::Write { changes, sync } => {
                     let disk = &mut self.roles[pid].disk;

@@ -95,6 +95,9 @@ impl World {
                 Effect::Send { to, message } => self.send(pid, to, message),
                 Effect::Write { changes, sync } => self.write(pid, changes, sync),
                 Effect::Configured(cluster) => self.configured(pid, cluster),
+                Effect::LeaderLeft(departure) => {
+                    self.narrate(format_args!("{}: {departure:?}", self.processes[pid].peer));
+                }
                 Effect::HopTime(..) => {}
             }
         }
