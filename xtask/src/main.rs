@@ -107,8 +107,11 @@ fn passes_doctests() -> bool {
 }
 
 fn passes_bench() -> bool {
-    let mut bench = Command::new(target().join("debug/meridian"));
-    build::has_tests() && succeeds(bench.args(["bench", "testing/workloads/ci.toml"]))
+    let bench = |workload| {
+        succeeds(Command::new(target().join("debug/meridian")).args(["bench", workload]))
+    };
+    build::has_tests()
+        && ["testing/workloads/ci.toml", "testing/workloads/noisy.toml"].into_iter().all(bench)
 }
 
 /// Its nine nodes plan on a core each. With fewer, it would time the machine and not the cluster.

@@ -32,6 +32,8 @@ fn a_bad_file_is_refused_with_the_name_of_the_key() {
         ("[40, 120, 80]", "[40, 120]", "round_trip_ms"),
         ("[1, 11]", "[1, 13]", "attributes_per_write"),
         ("[2, 4]", "[1, 4]", "entities"),
+        ("# [noise]", "[noise]\nlost_share = [0.7, 0.3]\n#", "noise.lost_share"),
+        ("# [noise]", "[noise]\nslice_ms = [0, nan]\n#", "noise.slice_ms"),
     ] {
         let error = Workload::parse(&PEAK.replace(good, bad)).unwrap_err().to_string();
         assert!(error.contains(named), "{error}");

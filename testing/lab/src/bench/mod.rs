@@ -10,6 +10,7 @@ mod faults;
 mod final_reads;
 mod latencies;
 mod load;
+mod noise;
 mod observers;
 mod own_cluster;
 mod progress;

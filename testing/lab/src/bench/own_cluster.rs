@@ -57,7 +57,7 @@ pub(crate) async fn start(
         binary: binary.into(),
         dir: dir.into(),
         round_trips: round_trips.map(|ms| durations::seconds(ms / 1e3)).collect(),
-        relay_within_regions: divides_a_region,
+        relay_within_regions: divides_a_region || !plan.workload.noise.is_quiet(),
         seed: plan.workload.seed,
         first_address: None,
     };

@@ -27,6 +27,7 @@ const MOST_CHECKERS: usize = 16;
 const RECORD: &str = "record";
 const IN_MEMORY: &str = "the nodes' disks were in memory, where a sync costs nothing: every latency \
     is lower than it would be on a real disk";
+const CROWDED: &str = "the noise kept one core crowded, which counts among the generator's cores";
 const CHANGED: &str = "the cluster was changed during the run: the figures for cores and for the \
     stores' lag cover only the nodes and copies that it began with";
 
@@ -63,6 +64,8 @@ pub struct BenchOptions {
 pub async fn run(plan: RunPlan, options: BenchOptions) -> Result<BenchReport> {
     let BenchOptions { binary, nodes, secure, rendezvous, region, keep, start_at, .. } = options;
     ensure!(options.check_share > 0.0, "the share of entities to check must be above 0");
+    let is_quiet = plan.workload.noise.is_quiet();
+    ensure!(is_quiet || options.cluster.is_none(), "[noise] cannot be applied to a --cluster");
     let sample = EntitySample::of(options.check_share);
     meridian_server::raise_open_file_limit();
     let mut dir = own_cluster::scratch(options.dir.as_deref())?;
@@ -93,7 +96,7 @@ pub async fn run(plan: RunPlan, options: BenchOptions) -> Result<BenchReport> {
     let run = BenchRun {
         plan: &plan,
         cluster: &cluster,
-        local: local.as_deref(),
+        local: local.as_ref(),
         team: &team,
         spool: &spool,
         nearest: nearest.as_ref(),
@@ -125,6 +128,7 @@ pub async fn run(plan: RunPlan, options: BenchOptions) -> Result<BenchReport> {
         });
         let mut report = BenchReport::new(&plan, &cluster, measured, checked, sample);
         report.notes.extend(is_in_memory.then(|| IN_MEMORY.into()));
+        report.notes.extend((plan.workload.noise.lost_share.1 > 0.0).then(|| CROWDED.into()));
         report.notes.extend(has_changed.then(|| CHANGED.into()));
         Ok(report)
     });

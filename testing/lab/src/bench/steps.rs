@@ -16,6 +16,7 @@ use serde::{Deserialize, Serialize};
 
 use super::caller::{CallerFactory, PreferredGateway, RecordingClient};
 use super::load::{ClientAssignment, LoadGenerator, SharedStats};
+use super::noise::{self, CoreThieves};
 use super::progress::RunStage;
 use super::report::Measured;
 use super::sampler::{self, PartialSample, Sampler};
@@ -33,7 +34,7 @@ const IMPORT_ATTEMPTS: u32 = 10;
 pub(crate) struct BenchRun<'a> {
     pub plan: &'a Arc<RunPlan>,
     pub cluster: &'a Arc<Cluster>,
-    pub local: Option<&'a LocalCluster>,
+    pub local: Option<&'a Arc<LocalCluster>>,
     pub team: &'a Team,
     pub spool: &'a Spool,
     pub nearest: Option<&'a PreferredGateway>,
@@ -50,6 +51,7 @@ struct MachineResults {
     acks: Vec<(Duration, Position)>,
     samples: Vec<PartialSample>,
     generator_cores: f64,
+    outcomes_never_learned: u64,
     errors: Vec<String>,
 }
 
@@ -74,6 +76,11 @@ impl BenchRun<'_> {
         let filters = slices(plan.subscribers).chain(watched_shipments(plan));
         let mut subscribers = Some(self.subscribe(filters.collect(), imported).await?);
 
+        let mut thieves = None;
+        if let Some(local) = self.local {
+            noise::delay_links(&plan.workload.noise, local).await?;
+            thieves = CoreThieves::start(&plan.workload, local)?;
+        }
         let began = team.start(at).await?;
         let began_unix_s = unix_seconds(began);
         stats.begin(began);
@@ -88,9 +95,10 @@ impl BenchRun<'_> {
         };
         let (generator_cores, episodes, ()) = tokio::try_join!(
             watch_load(RunStage::announce(stage), began, duration),
-            faults::run(plan, cluster, self.local, began),
+            faults::run(plan, cluster, self.local.map(Arc::as_ref), began),
             watching
         )?;
+        drop(thieves);
 
         team.mesh.keep_alive()?;
         let mut outcome = self.settle(generator).await?;
@@ -103,8 +111,15 @@ impl BenchRun<'_> {
             subscribers.abandon().await;
         }
         let (tally, acks) = stats.take();
-        let part =
-            MachineResults { tally, acks, samples, generator_cores, errors: self.errors(outcome) };
+        let outcomes_never_learned = stats.unsettled() + stats.forgotten();
+        let part = MachineResults {
+            tally,
+            acks,
+            samples,
+            generator_cores,
+            outcomes_never_learned,
+            errors: self.errors(outcome),
+        };
         let machines = team.mesh.machines();
         Ok(Measured { episodes, import_s, began_unix_s, machines, ..self.add_up(&part).await? })
     }
@@ -201,7 +216,7 @@ impl BenchRun<'_> {
     }
 
     fn errors(&self, outcome: Result<()>) -> Vec<String> {
-        let mut errors = self.local.map(LocalCluster::crashes).unwrap_or_default();
+        let mut errors = self.local.map(|it| it.crashes()).unwrap_or_default();
         errors.extend(outcome.err().map(|error| format!("{error:#}")));
         match self.stats.unsettled() {
             0 => {}
@@ -223,6 +238,7 @@ impl BenchRun<'_> {
             sum.tally.add(&part.tally);
             sum.acks.extend(part.acks);
             sum.generator_cores += part.generator_cores;
+            sum.outcomes_never_learned += part.outcomes_never_learned;
             part.errors.retain(|error| !sum.errors.contains(error));
             sum.errors.extend(part.errors);
             partial_samples.push(part.samples);

@@ -208,7 +208,8 @@ impl RunningOperation {
             Ok(response) => {
                 self.must_read_again = response.says_read_again();
                 self.follow_regional_ack(&request, &response.reply);
-                self.unknown = leaves_unknown(&response.reply).then(|| Box::new(request));
+                self.unknown =
+                    has_write_with(Code::Unknown, &response.reply).then(|| Box::new(request));
                 Ok(response.reply)
             }
             Err(error) => {
@@ -314,19 +315,55 @@ impl RunningOperation {
         while !stats.has_given_up() {
             sleep_until((stats.began() + plan.calm_from(stats.began().elapsed())).into()).await;
             sleep(self.rng.random_range(RESEND_PAUSE)).await;
-            let is_unknown = match self.client.caller.send(&mut request).await {
-                Ok(response) => leaves_unknown(&response.reply),
-                Err(error) => error.code == Code::Unknown,
-            };
-            if !is_unknown {
-                return;
+            let answer = self.client.caller.send(&mut request).await;
+            match Settlement::of(answer.as_ref().map(|it| &it.reply).map_err(|it| it.code)) {
+                Settlement::Learned => return,
+                Settlement::Forgotten => return stats.was_forgotten(),
+                Settlement::StillUnknown => {}
             }
         }
         stats.left_unsettled();
     }
 }
 
-fn leaves_unknown(reply: &Reply) -> bool {
+/// What the answer to a resend says of the request's outcome.
+#[derive(Debug, PartialEq, Eq)]
+enum Settlement {
+    Learned,
+    StillUnknown,
+    /// No further resend can tell.
+    Forgotten,
+}
+
+impl Settlement {
+    fn of(answer: Result<&Reply, Code>) -> Self {
+        let says = |code| answer.map_or_else(|it| it == code, |reply| has_write_with(code, reply));
+        match (says(Code::Unknown), says(Code::TooOld)) {
+            (true, _) => Self::StillUnknown,
+            (false, true) => Self::Forgotten,
+            (false, false) => Self::Learned,
+        }
+    }
+}
+
+fn has_write_with(code: Code, reply: &Reply) -> bool {
     let Reply::Writes(results) = reply else { return false };
-    results.iter().any(|result| result.as_ref().is_err_and(|error| error.code == Code::Unknown))
+    results.iter().any(|result| result.as_ref().is_err_and(|error| error.code == code))
+}
+
+#[cfg(test)]
+mod tests {
+    use meridian_model::api::Error;
+
+    use super::*;
+
+    #[test]
+    fn a_resend_that_is_too_old_has_not_learned_its_outcome() {
+        assert_eq!(Settlement::of(Err(Code::TooOld)), Settlement::Forgotten);
+        let beside_an_ack =
+            |code| Settlement::of(Ok(&Reply::Writes(vec![Ok(None), Err(Error::new(code, "why"))])));
+        assert_eq!(beside_an_ack(Code::TooOld), Settlement::Forgotten);
+        assert_eq!(beside_an_ack(Code::Unknown), Settlement::StillUnknown);
+        assert_eq!(beside_an_ack(Code::Overloaded), Settlement::Learned);
+    }
 }

@@ -20,6 +20,8 @@ pub(crate) struct SharedStats {
     /// When to stop resending requests whose outcome is unknown.
     give_up_at: OnceLock<Instant>,
     unsettled: AtomicU64,
+    /// Requests whose outcome was unknown, and whose ids the cluster had forgotten by their resends.
+    forgotten: AtomicU64,
     tally: Mutex<LoadTally>,
     acks: Mutex<AckLog>,
     /// These two spare nearly every ack the lock: the furthest position acked, and the time in
@@ -65,6 +67,14 @@ impl SharedStats {
 
     pub(crate) fn unsettled(&self) -> u64 {
         self.unsettled.load(Ordering::Relaxed)
+    }
+
+    pub(super) fn was_forgotten(&self) {
+        self.forgotten.fetch_add(1, Ordering::Relaxed);
+    }
+
+    pub(crate) fn forgotten(&self) -> u64 {
+        self.forgotten.load(Ordering::Relaxed)
     }
 
     pub(super) fn add(&self, tally: &LoadTally) {

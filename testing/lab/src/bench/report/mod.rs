@@ -45,6 +45,7 @@ pub(crate) struct Measured {
     pub(crate) samples: Vec<ClusterSample>,
     pub(crate) episodes: Vec<FaultEpisode>,
     pub(crate) generator_cores: f64,
+    pub(crate) outcomes_never_learned: u64,
     pub(crate) import_s: f64,
     pub(crate) began_unix_s: f64,
     pub(crate) machines: usize,
@@ -71,6 +72,8 @@ pub struct BenchReport {
     pub failures: BTreeMap<Cow<'static, str>, u64>,
     /// The same, by kind of operation.
     pub unanswered: BTreeMap<&'static str, u64>,
+    /// Requests that may have taken effect, and whose resends got only `unknown` or `too_old`.
+    pub outcomes_never_learned: u64,
     pub run: RunInfo,
     pub generator: GeneratorFigures,
     pub checker: CheckerFigures,
@@ -203,6 +206,7 @@ impl BenchReport {
             nodes,
             series: series::second_figures(plan, &tally, loaded, &lags),
             unanswered: figures.unanswered(),
+            outcomes_never_learned: measured.outcomes_never_learned,
             failures: tally.failures,
             breaches: checked.breaches,
             checker: CheckerFigures {

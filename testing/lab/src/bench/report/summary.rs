@@ -69,6 +69,7 @@ impl BenchReport {
         let kinds = self.unanswered.iter().map(|(kind, count)| format!("{count} {kind}"));
         let causes = self.failures.iter().map(|(cause, count)| format!("{count} {cause}"));
         writeln!(f, "no answer     {} (by cause: {})", list(kinds), list(causes))?;
+        writeln!(f, "in doubt      {} outcomes were never learned", self.outcomes_never_learned)?;
         let (p50, p99) = (generator.late_p50_ms, generator.late_p99_ms);
         writeln!(
             f,

@@ -31,6 +31,8 @@ pub struct Workload {
     pub bursts: Vec<Burst>,
     #[serde(default)]
     pub faults: Vec<ScheduledFault>,
+    #[serde(default)]
+    pub noise: NoiseSpec,
 }
 
 #[derive(Clone, Debug, Deserialize)]
@@ -117,6 +119,51 @@ pub struct ReadsSpec {
     pub deadline_ms: f64,
 }
 
+/// What crowded hosts do to the benchmark's own cluster throughout the load. The default is nothing.
+#[derive(Clone, Copy, Debug, PartialEq, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+pub struct NoiseSpec {
+    /// The shares of their time for which the luckiest and the unluckiest node wait for a core.
+    pub lost_share: (f64, f64),
+    /// How long one such wait lasts.
+    pub slice_ms: (f64, f64),
+    /// Added each way to the links of every node that is more than a hub.
+    pub link_ms: u32,
+    /// So many of those in each region have `slow_link_ms` added as well.
+    pub slow_nodes: usize,
+    pub slow_link_ms: u32,
+}
+
+impl Default for NoiseSpec {
+    fn default() -> Self {
+        let (lost_share, link_ms, slow_nodes, slow_link_ms) = Default::default();
+        Self { lost_share, slice_ms: (5.0, 80.0), link_ms, slow_nodes, slow_link_ms }
+    }
+}
+
+impl NoiseSpec {
+    pub fn is_quiet(&self) -> bool {
+        self.lost_share.1 == 0.0
+            && self.link_ms == 0
+            && (self.slow_nodes == 0 || self.slow_link_ms == 0)
+    }
+
+    fn check(&self) -> Result<()> {
+        let is_within = |(from, to), least, most| least <= from && from <= to && to <= most;
+        ensure!(
+            is_within(self.lost_share, 0.0, 0.9),
+            "noise.lost_share must be a range within 0 to 0.9"
+        );
+        ensure!(
+            is_within(self.slice_ms, 1.0, 1e3),
+            "noise.slice_ms must be a range within 1 to 1000"
+        );
+        ensure!(self.link_ms <= 1_000, "noise.link_ms must be at most 1000");
+        ensure!(self.slow_link_ms <= 1_000, "noise.slow_link_ms must be at most 1000");
+        Ok(())
+    }
+}
+
 /// Multiplies rates for a while. Bursts that overlap multiply each other.
 #[derive(Clone, Copy, Debug, Deserialize)]
 #[serde(deny_unknown_fields)]
@@ -150,6 +197,7 @@ impl Workload {
         let workload: Self = toml::from_str(toml)?;
         workload.check_numbers()?;
         workload.check_shape()?;
+        workload.noise.check()?;
         Ok(workload)
     }
 
