@@ -22,7 +22,7 @@ pub use admit::wait_queue::{Caller, Connection, Refusal};
 pub use admit::{Claim, Scheduler};
 pub use capacity::resource::{Class, Resource, Shared};
 pub use capacity::usage::{BusyShare, Meter, Usage};
-pub use capacity::{Capacity, Profile, work};
+pub use capacity::{Capacity, Profile, StandingQueue, work};
 pub use share::{Allocator, ByClass, Grant, Rates, ResourceStatus};
 
 /// How often usage, demand and grants are exchanged.

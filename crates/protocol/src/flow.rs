@@ -15,7 +15,8 @@ use serde::{Deserialize, Serialize};
 pub enum FlowMessage {
     /// A key-value store or an index to the source of its feed.
     Applying(Usage),
-    /// A stripe replica to its region's hubs: for the stores that it feeds.
+    /// A stripe replica to its region's hubs: for the stores that it feeds. Also a hub to the other hubs,
+    /// if there are several shards: for its region's stores and its lane's stripe replicas.
     Stores(Vec<(Peer, Usage)>),
     /// Any store to its region's hubs, while only the reserve is left of its disk.
     NoRoom,

@@ -15,12 +15,11 @@ use meridian_model::{Instant, StoreKind, limits};
 use smallvec::SmallVec;
 
 use crate::admit::line::{Line, LineId, Lines};
+use crate::capacity::usage::SATURATED;
 use crate::{Caller, Class, Grant, ROUND, Rates, Refusal, Resource, Shared, Usage};
 
 /// A class may have this fraction of the gateway's memory for calls in flight: a megabyte a core.
 const PARTS_IN_FLIGHT: usize = 64;
-/// A thread is saturated if it runs, or waits for a core, for this part of the time.
-const SATURATED: f64 = 0.9;
 /// The bytes of plain writes that a saturated gateway may have in flight, though none has ended lately.
 const LEAST_IN_FLIGHT: f64 = 16_384.0;
 /// A tenant may queue one call in each line for this much of that memory.

@@ -57,6 +57,20 @@ pub struct Profile {
     pub is_timed: bool,
 }
 
+/// The part of one machine's queue that has stood. Take it before comparing machines: among many, some
+/// are stalled in every round, so even their median would seem to stand.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct StandingQueue([Duration; STANDING_ROUNDS]);
+
+impl StandingQueue {
+    /// Call it every round, with the queue as it is now.
+    pub fn renew(&mut self, queue: Duration) -> Duration {
+        self.0.rotate_right(1);
+        self.0[0] = queue;
+        self.0.into_iter().fold(queue, Duration::min)
+    }
+}
+
 #[derive(Clone, Debug)]
 pub struct Capacity {
     profile: Profile,

@@ -36,7 +36,7 @@ pub enum Shared {
     Hubs,
     /// The threads of the stripes' leaders.
     Stripes,
-    /// The slowest key-value shard, as it applies the log.
+    /// The best copy of the slowest key-value shard, as it applies the log.
     KvApply,
     /// The slowest index shard, likewise.
     IndexApply,
@@ -65,10 +65,15 @@ impl Shared {
         matches!(self, Self::Link | Self::BulkLink)
     }
 
+    /// Whether its usage is gathered from many machines or shards, each of which has a [`crate::StandingQueue`].
+    pub(crate) fn has_many_machines(self) -> bool {
+        matches!(self, Self::Cores | Self::Stripes | Self::KvApply | Self::IndexApply)
+    }
+
     /// The queue that a class may cause. Each yields before those above it feel any limit.
     pub fn target_delay(self, class: Class) -> Duration {
         let by_class: [u64; Class::ALL.len()] = match self {
-            Self::Cores => [300, 100, 50, 25],
+            Self::Cores => [200, 70, 35, 20],
             Self::Hubs => [120, 120, 80, 50],
             Self::Stripes | Self::KvApply => [120, 120, 50, 25],
             Self::IndexApply => [400, 400, 120, 100],

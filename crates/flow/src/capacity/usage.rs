@@ -7,6 +7,9 @@ use serde::{Deserialize, Serialize};
 
 use crate::ROUND;
 
+/// A thread is saturated if it runs, or waits for a core, for this part of the time.
+pub(crate) const SATURATED: f64 = 0.9;
+
 /// One round of a resource's work.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Usage {
@@ -33,11 +36,12 @@ impl Usage {
         f64::from(self.busy) / 1e3
     }
 
-    /// For threads whose queue is only inferred. If they have time to spare, the delay is that of a link
-    /// or a disk, and less work would not shorten it.
+    /// For threads whose queue is only inferred. If they have time to spare, the delay is that of a link,
+    /// a disk or a neighbour on their host, and less work would not shorten it. Such a neighbour alone
+    /// can make a thread look more than half busy.
     #[must_use]
-    pub fn queued_only_if_busy(self) -> Self {
-        if self.is_mostly_busy() { self } else { Self { queue: Duration::ZERO, ..self } }
+    pub fn queued_only_if_saturated(self) -> Self {
+        if self.busy_share() >= SATURATED { self } else { Self { queue: Duration::ZERO, ..self } }
     }
 
     pub(crate) fn is_mostly_busy(self) -> bool {

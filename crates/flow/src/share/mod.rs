@@ -81,7 +81,12 @@ impl Allocator {
     pub fn new(cluster: &Cluster, home: Region) -> Self {
         Self {
             capacities: Shared::ALL.map(|resource| {
-                Class::ALL.map(|class| Capacity::new(resource.profile(cluster, class)))
+                let each = Class::ALL.map(|class| Capacity::new(resource.profile(cluster, class)));
+                if resource.has_many_machines() {
+                    each.map(Capacity::trusting_queues)
+                } else {
+                    each
+                }
             }),
             served: ByClass::default(),
             gateways_at_home: cluster.gateways(home).len(),

@@ -1,17 +1,20 @@
 //! A hub's part in [flow control](meridian_flow): it gathers usage and demand, exchanges them with
 //! the other hubs, and runs the allocator for its own region's gateways.
 //!
-//! In a region, a store's usage is that of its slowest shard, taking the best copy of each. The
-//! cluster's is that of the best open region, so writers are slowed only if every copy is too slow. For
-//! the other resources it is that of the median region, so one slow machine or region slows nobody.
+//! No rate follows the worst of many machines. A queue counts only once it has stood at one machine. Then
+//! the stores and the stripes are judged [shard by shard](copies), and the other resources by the median
+//! region. So neither a slow machine in every region, nor one slow region, slows anybody.
+
+mod copies;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-use meridian_flow::{Allocator, Class, Grant, ROUND, Rates, ResourceStatus, Shared, Usage};
-use meridian_model::{Cluster, Instant, Peer, Region, StoreKind};
+use meridian_flow::{Allocator, Class, Grant, Rates, ResourceStatus, Shared, StandingQueue, Usage};
+use meridian_model::{Cluster, Instant, Peer, Region, Shard, StoreKind};
 use meridian_protocol::{CoresUsage, Demand, FlowMessage, RegionFlow};
 
+use self::copies::{BestCopies, shards_of, slowest_of, slowest_stripe};
 use super::log_usage::LogUsage;
 
 /// A report is used for this long. Overload delays reports too, and must not seem to end by that.
@@ -30,27 +33,17 @@ pub(super) struct FlowControl {
     full: Reports<Peer, ()>,
     demands: Reports<u16, Demand>,
     hubs: Reports<Peer, RegionFlow>,
-    kv: BestReporter,
-    index: BestReporter,
-}
-
-/// The hub whose region has the best copies of a store. It changes only for one that is twice as good:
-/// stores work in lumps, and a fresh choice in each round would count every region's.
-#[derive(Default)]
-struct BestReporter(Option<Peer>);
-
-impl BestReporter {
-    fn choose(&mut self, reports: impl Iterator<Item = (Peer, Usage)>) -> Option<Usage> {
-        let favour = |hub| if self.0 == Some(hub) { 2 } else { 1 };
-        let (hub, usage) = reports.min_by_key(|(hub, usage)| strain(usage) / favour(*hub))?;
-        self.0 = Some(hub);
-        Some(usage)
-    }
+    /// What each hub has seen of its region's stores and stripe replicas.
+    copies: Reports<Peer, Vec<(Peer, Usage)>>,
+    /// Of this region's gateways and stripe replicas.
+    queues: BTreeMap<Peer, StandingQueue>,
+    kv: BestCopies,
+    index: BestCopies,
 }
 
 impl FlowControl {
     pub(super) fn new(cluster: &Cluster, home: Region) -> Self {
-        let (log, stores, full, demands, hubs, kv, index) = Default::default();
+        let (log, stores, full, demands, hubs, copies, queues, kv, index) = Default::default();
         Self {
             home,
             allocator: Allocator::new(cluster, home),
@@ -59,6 +52,8 @@ impl FlowControl {
             full,
             demands,
             hubs,
+            copies,
+            queues,
             kv,
             index,
         }
@@ -81,12 +76,21 @@ impl FlowControl {
                 self.full.insert(from, (now, ()));
             }
             (Peer::Hub { .. }, FlowMessage::Region(it)) => _ = self.hubs.insert(from, (now, *it)),
+            (Peer::Hub { .. }, FlowMessage::Stores(all)) => {
+                _ = self.copies.insert(from, (now, all))
+            }
             _ => {}
         }
     }
 
     /// What this hub tells the others, and then hears itself, once a heartbeat.
-    pub(super) fn report(&mut self, now: Instant, cluster: &Cluster, is_open: bool) -> FlowMessage {
+    pub(super) fn report(
+        &mut self,
+        now: Instant,
+        cluster: &Cluster,
+        is_open: bool,
+        stripe_queues: Vec<(Peer, Duration)>,
+    ) -> Vec<FlowMessage> {
         // A copy that is still being filled is behind whatever the load.
         self.stores
             .retain(|copy, (heard, _)| now - *heard < REPORT_LIFE && cluster.is_serving(*copy));
@@ -94,26 +98,39 @@ impl FlowControl {
             .retain(|copy, (heard, _)| now - *heard < NO_ROOM_LIFE && cluster.is_serving(*copy));
         self.demands.retain(|_, (heard, _)| now - *heard < REPORT_LIFE);
         self.hubs.retain(|_, (heard, _)| now - *heard < REPORT_LIFE);
-        let at_gateways = || self.demands.values().map(|(_, demand)| &demand.cores);
-        let gateway = median(at_gateways().map(|it| it.total())).unwrap_or_default();
-        let kv = self.slowest_shard(StoreKind::Kv);
-        // Short of cores, a call waits a little at each of its stages.
-        let stages = [gateway, self.log.hubs, self.log.stripes, kv.unwrap_or_default()];
-        let cores = CoresUsage {
-            served: CoresUsage::served_by(at_gateways().map(|it| &it.served)),
-            busy: gateway.busy,
-            queue: stages.iter().map(|it| it.queue).fold(Duration::ZERO, Duration::saturating_add),
+        self.copies.retain(|_, (heard, _)| now - *heard < REPORT_LIFE);
+
+        let mut before = std::mem::take(&mut self.queues);
+        let mut standing = |(role, usage): (Peer, Usage)| {
+            let queue = self.queues.entry(role).or_insert(before.remove(&role).unwrap_or_default());
+            (role, Usage { queue: queue.renew(usage.queue), ..usage })
         };
-        FlowMessage::Region(Box::new(RegionFlow {
+        let gateways = self.demands.iter().map(|(&number, (_, demand))| {
+            let usage = demand.cores.total().queued_only_if_saturated();
+            standing((Peer::Gateway { region: self.home, number }, usage)).1
+        });
+        let Usage { busy, queue, .. } = median(gateways).unwrap_or_default();
+        let served = CoresUsage::served_by(self.demands.values().map(|(_, it)| &it.cores.served));
+        let replicas =
+            stripe_queues.into_iter().map(|(it, queue)| (it, Usage::new(0.0, 0.0, queue)));
+        let replicas = Vec::from_iter(replicas.map(standing));
+        let longest = replicas.iter().map(|(_, it)| it.queue).max().unwrap_or_default();
+        let stores = Vec::from_iter(self.stores.iter().map(|(copy, (_, usage))| (*copy, *usage)));
+        let region = RegionFlow {
             is_open,
-            cores,
+            cores: CoresUsage { served, busy, queue },
             hubs: self.log.hubs,
-            stripes: self.log.stripes,
-            kv,
+            stripes: Usage { queue: longest, ..self.log.stripes },
+            kv: self.slowest_shard(StoreKind::Kv),
             index: self.slowest_shard(StoreKind::Index),
             full: self.full.keys().copied().collect(),
             demand: Rates::sum(self.demands.values().map(|(_, demand)| &demand.rates)),
-        }))
+        };
+        let mut messages = vec![FlowMessage::Region(Box::new(region))];
+        if [StoreKind::Kv, StoreKind::Index].into_iter().any(|it| cluster.shards(it).len() > 1) {
+            messages.push(FlowMessage::Stores([stores, replicas].concat()));
+        }
+        messages
     }
 
     /// Call it once a heartbeat. The conflict window can take `weight_per_s`.
@@ -127,9 +144,24 @@ impl FlowControl {
                 Some(Usage { busy: each.clone().map(|it| it.busy).max()?, ..median(each)? })
             })
         };
-        let kv = self.kv.choose(open.iter().filter_map(|(hub, (_, it))| Some((**hub, it.kv?))));
-        let index =
-            self.index.choose(open.iter().filter_map(|(hub, (_, it))| Some((**hub, it.index?))));
+        // A hub lists no copies if its stores have one shard each, or if it runs release 0.3.0. Each
+        // region's store then counts as one shard, and its stripes as one stripe.
+        let listed = open.iter().map(|(hub, _)| Some((**hub, &self.copies.get(hub)?.1)));
+        let listed: Option<Vec<_>> = listed.collect();
+        let candidates = |store, whole: fn(&RegionFlow) -> Option<Usage>| match &listed {
+            Some(listed) => Vec::from_iter(listed.iter().flat_map(|&(hub, copies)| {
+                shards_of(store, copies.iter().copied())
+                    .into_iter()
+                    .map(move |(shard, usage)| (shard, hub, usage))
+            })),
+            None => Vec::from_iter(
+                open.iter().filter_map(|(hub, (_, it))| Some((Shard(0), **hub, whole(it)?))),
+            ),
+        };
+        let kv = self.kv.slowest_shard(candidates(StoreKind::Kv, |it| it.kv));
+        let index = self.index.slowest_shard(candidates(StoreKind::Index, |it| it.index));
+        let stripe_queue =
+            listed.map(|all| slowest_stripe(all.into_iter().flat_map(|it| it.1).copied()));
         // Every hub of a region hears from all of its gateways, unless some link is broken.
         let fullest = regions().filter_map(|hubs| {
             hubs.iter().map(|(_, (_, it))| &it.cores).max_by_key(|it| it.total().done)
@@ -138,12 +170,13 @@ impl FlowControl {
         self.allocator.note_served(served);
         let usage = |resource| match resource {
             Shared::Cores => {
-                let each = by_region(|it| it.cores.total()).map(Usage::queued_only_if_busy);
+                let each = by_region(|it| it.cores.total()).map(Usage::queued_only_if_saturated);
                 let done = served.into_iter().fold(0, u32::saturating_add);
                 median(each).map(|usage| Usage { done, ..usage })
             }
-            Shared::Hubs => median(by_region(|it| it.hubs)).map(Usage::queued_only_if_busy),
-            Shared::Stripes => median(by_region(|it| it.stripes)),
+            Shared::Hubs => median(by_region(|it| it.hubs)).map(Usage::queued_only_if_saturated),
+            Shared::Stripes => median(by_region(|it| it.stripes))
+                .map(|usage| Usage { queue: stripe_queue.unwrap_or(usage.queue), ..usage }),
             Shared::KvApply => kv,
             Shared::IndexApply => index,
             Shared::ConflictWindow => Some(Usage::new(weight_per_s, 1.0, Duration::ZERO)),
@@ -189,30 +222,11 @@ impl FlowControl {
         Shared::ALL.map(|resource| self.allocator.status(resource)).into()
     }
 
-    /// With all that the store's shards have done, since a load that grows is spread as it is now.
+    /// In this region alone.
     pub(super) fn slowest_shard(&self, store: StoreKind) -> Option<Usage> {
-        let mut shards = BTreeMap::new();
-        for (role, &(_, usage)) in &self.stores {
-            if let Peer::Store { kind, shard, .. } = *role
-                && kind == store
-            {
-                shards
-                    .entry(shard)
-                    .and_modify(|best| *best = std::cmp::min_by_key(*best, usage, strain))
-                    .or_insert(usage);
-            }
-        }
-        shards.into_values().reduce(|all, shard| Usage {
-            done: all.done.saturating_add(shard.done),
-            busy: all.busy.max(shard.busy),
-            queue: all.queue.max(shard.queue),
-        })
+        let copies = self.stores.iter().map(|(copy, (_, usage))| (*copy, *usage));
+        slowest_of(shards_of(store, copies).into_values())
     }
-}
-
-/// Orders copies by their queues, and those that have none by how busy they are.
-fn strain(usage: &Usage) -> Duration {
-    usage.queue.saturating_add(ROUND * u32::from(usage.busy.clamp(100, 1_000)) / 1_000)
 }
 
 /// Of each figure apart. Of two in the middle, it takes the better.

@@ -40,8 +40,6 @@ pub(super) struct LogInputs {
     pub is_cut_off: bool,
     pub entries: u64,
     pub round_trip: Duration,
-    /// How long commit batches wait for its lane's stripe replicas.
-    pub stripe_queue: Duration,
 }
 
 #[derive(Default)]
@@ -108,7 +106,7 @@ impl LogUsage {
 
     /// Call it every heartbeat.
     pub(super) fn end_round(&mut self, now: Instant, inputs: LogInputs) {
-        let LogInputs { leads, is_cut_off, entries, round_trip, stripe_queue } = inputs;
+        let LogInputs { leads, is_cut_off, entries, round_trip } = inputs;
         let began = std::mem::replace(&mut self.round_began, now);
         let seconds = (now - began).max(meridian_flow::ROUND / 2).as_secs_f64();
         let before = std::mem::replace(&mut self.entries, entries);
@@ -123,7 +121,7 @@ impl LogUsage {
             let done = verdicts + (grown - verdicts).max(0.0) * work::WRITE_AT_HUB;
             let busy = if leads { self.thread.get().max(certifying) } else { 0.0 };
             self.hubs = Usage::new(done / seconds, busy, queue.unwrap_or_default());
-            self.stripes = Usage::new(grown / seconds, 0.0, stripe_queue);
+            self.stripes = Usage::new(grown / seconds, 0.0, Duration::ZERO);
         }
 
         let bytes = self.folded_bytes.take(now, Duration::ZERO).done.into();
@@ -177,8 +175,8 @@ mod tests {
                 let sealed = Instant::ZERO + (now - Instant::ZERO - wait);
                 log.unfolded = [TimedBlock { number: BlockNumber(1), sealed, bytes: 0 }].into();
                 (log.quickest, log.last_folded_at) = ((!is_cut_off).then_some(wait), now);
-                let (leads, entries, round_trip, stripe_queue) = Default::default();
-                let inputs = LogInputs { leads, is_cut_off, entries, round_trip, stripe_queue };
+                let (leads, entries, round_trip) = Default::default();
+                let inputs = LogInputs { leads, is_cut_off, entries, round_trip };
                 log.end_round(now, inputs);
             }
             log.link.queue
@@ -222,7 +220,6 @@ mod tests {
                         is_cut_off,
                         entries: 0,
                         round_trip: Duration::from_millis(120),
-                        stripe_queue: Duration::ZERO,
                     };
                     log.end_round(now, inputs);
                     let usage = |it| (it == Shared::Link).then_some(log.link);

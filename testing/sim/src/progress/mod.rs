@@ -8,6 +8,8 @@ mod bursts;
 mod congestion;
 mod lone_node;
 mod long_cuts;
+mod noisy_fleet;
+mod noisy_load;
 mod rebuilds;
 mod recovery;
 mod replays;

@@ -100,6 +100,8 @@ pub(crate) struct World {
     call_slots: BTreeMap<u64, CallSlot>,
     calls: u64,
     cores: Vec<SharedCore>,
+    /// Which of those each process runs on, if any.
+    core_users: meridian_model::UnorderedMap<Peer, usize>,
     /// What the run is waiting for, and the time by which it must have happened.
     deadline: (&'static str, Duration),
     pub(crate) network: SimNetwork,
@@ -123,6 +125,7 @@ impl World {
             call_slots: BTreeMap::new(),
             calls: 0,
             cores: Vec::new(),
+            core_users: meridian_model::UnorderedMap::default(),
             deadline: ("nothing", Duration::MAX),
             network: SimNetwork::new(&plan, rng.fork()),
             rng,

@@ -1,7 +1,8 @@
 //! A processor that some processes share, for the stories in which cores are the limit.
 //!
 //! Processes get it in turn, and keep it for as long as their work takes. Without one, a process
-//! waits for under a millisecond, whatever the others do.
+//! waits for under a millisecond, whatever the others do. A neighbour on the same host may take the core
+//! away. A process that wants it meanwhile counts as busy, as a thread on a run queue does.
 
 use std::collections::VecDeque;
 use std::time::Duration;
@@ -44,13 +45,14 @@ pub(crate) struct CoreUse {
 }
 
 pub(super) struct SharedCore {
-    users: Vec<Peer>,
     prices: Prices,
     is_busy: bool,
     waiting: VecDeque<Pid>,
     used: CoreUse,
-    /// All the turns that have ended.
+    /// All the turns that have ended, and all the waits for a neighbour.
     busy: Duration,
+    /// A neighbour has it until then.
+    taken_until: Duration,
 }
 
 impl Prices {
@@ -80,8 +82,15 @@ impl World {
     }
 
     pub(crate) fn add_core(&mut self, users: Vec<Peer>, prices: Prices) {
-        let (is_busy, waiting, used, busy) = Default::default();
-        self.cores.push(SharedCore { users, prices, is_busy, waiting, used, busy });
+        let (is_busy, waiting, used, busy, taken_until) = Default::default();
+        users.into_iter().for_each(|user| _ = self.core_users.insert(user, self.cores.len()));
+        self.cores.push(SharedCore { prices, is_busy, waiting, used, busy, taken_until });
+    }
+
+    /// Gives this process's core to a neighbour for a while. A turn that has begun still ends.
+    pub(crate) fn take_core_away(&mut self, user: Peer, span: Duration) {
+        let core = self.core_of(user).expect("it has been given a core");
+        self.cores[core].taken_until = self.now() + span;
     }
 
     /// Of this process's core, since the last call.
@@ -93,7 +102,7 @@ impl World {
 
 impl World {
     fn core_of(&self, user: Peer) -> Option<usize> {
-        self.cores.iter().position(|core| core.users.contains(&user))
+        self.core_users.get(&user).copied()
     }
 
     pub(super) fn prices_of(&self, pid: Pid) -> Prices {
@@ -127,8 +136,13 @@ impl World {
     }
 
     pub(super) fn pass_core_on(&mut self, core: usize) {
-        let SharedCore { prices, is_busy, waiting, .. } = &mut self.cores[core];
+        let SharedCore { prices, is_busy, waiting, busy, taken_until, .. } = &mut self.cores[core];
         *is_busy = !waiting.is_empty();
+        let wait = taken_until.saturating_sub(self.queue.now());
+        if *is_busy && !wait.is_zero() {
+            *busy += wait;
+            return self.queue.after(wait, SimEvent::CoreFree(core));
+        }
         let (prices, Some(pid)) = (*prices, waiting.pop_front()) else { return };
         let process = &mut self.processes[pid];
         if let Some(volatile) = &mut process.volatile {
