@@ -218,6 +218,7 @@ Triples are east / central / west, in ms. The least that physics allows a commit
 - [check-of-8719f2d3](check-of-8719f2d3.md), and then [check-of-966f095c](check-of-966f095c.md): two later independent checks.
 - [check-of-the-third-edition](check-of-the-third-edition.md): the latest, of the upgrade, times, deletions and backups.
 - [check-of-the-libraries](check-of-the-libraries.md): the independent check of the Java client, saved ids and Python's connections.
+- [check-of-the-gateway-and-the-runner](check-of-the-gateway-and-the-runner.md): the divided gateway and the new test runner, compared with what they replaced.
 - [checks-from-outside](checks-from-outside.md): what each independent check ran and found, up to 953ad49e.
 
 ## Bugs
