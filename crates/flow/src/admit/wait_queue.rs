@@ -176,8 +176,10 @@ impl WaitQueue {
         // Or they would keep the queue standing for a whole timeout after it.
         let is_sustained = self.is_flood_sustained(now);
         let each = self.time_per_call() * if is_sustained { 3 } else { 1 };
+        // Those who are queued now go before any new caller, and so at the full rate.
+        let queued = self.time_per_call() * own.len() as u32;
         let booked_until = self.booked_until.entry(caller.tenant.clone()).or_default();
-        let ahead = (each * own.len() as u32).max(*booked_until - now).max(SHORTEST_WAIT) + each;
+        let ahead = queued.max(*booked_until - now).max(SHORTEST_WAIT) + each;
         // Hints wrap around. If a whole flood got the longest, the gateway would be idle until then.
         let least = if is_sustained { ahead.min(LONGEST_HINT / 2) } else { Duration::ZERO };
         let later = (ahead - least).as_secs_f64() % (LONGEST_HINT - least).as_secs_f64();
