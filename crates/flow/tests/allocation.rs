@@ -79,7 +79,8 @@ fn cores_granted(busy: f64, queue_ms: u64) -> [u32; 2] {
 
 #[test]
 fn on_the_cores_reads_yield_a_little_at_a_queue_that_limits_no_transaction() {
-    let [transactions, reads] = cores_granted(1.0, 200);
+    let target_ms = Shared::Cores.target_delay(Class::Read).as_millis() as u64;
+    let [transactions, reads] = cores_granted(1.0, target_ms + 100);
     assert!(transactions > 100_000 && (890..=910).contains(&reads), "{transactions}, {reads}");
 }
 

@@ -66,7 +66,7 @@ impl Shared {
     }
 
     /// Whether its usage is gathered from many machines or shards, each of which has a [`crate::StandingQueue`].
-    pub(crate) fn has_many_machines(self) -> bool {
+    pub fn has_many_machines(self) -> bool {
         matches!(self, Self::Cores | Self::Stripes | Self::KvApply | Self::IndexApply)
     }
 

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use meridian_flow::{Allocator, Grant, Rates, Shared, Usage};
+use meridian_flow::{Allocator, Grant, Rates, Shared, StandingQueue, Usage};
 use meridian_model::api::{Ack, At, Call, CallRequest, CallResponse, Code, Error};
 use meridian_model::cluster::ClusterFile;
 use meridian_model::query::{EntityState, Query, QueryAnswer, QueryError};
@@ -31,15 +31,17 @@ pub(crate) struct TestGateway {
     /// This goes with the next answers.
     pub store_usage: Usage,
     allocator: Allocator,
+    /// As a hub keeps them, in the order of [`Shared::ALL`].
+    queues: [StandingQueue; Shared::ALL.len()],
 }
 
 impl TestGateway {
     pub(crate) fn new(file: ClusterFile) -> Self {
-        let (now, calls, caller, bookmark, store_usage) = Default::default();
+        let (now, calls, caller, bookmark, store_usage, queues) = Default::default();
         let (cluster, timeout) = (Arc::new(Cluster::new(file).unwrap()), Duration::from_secs(5));
         let allocator = Allocator::new(&cluster, REGION);
         let role = Gateway::new(cluster, ME, BootId(1), now);
-        Self { role, now, calls, caller, bookmark, timeout, store_usage, allocator }
+        Self { role, now, calls, caller, bookmark, timeout, store_usage, allocator, queues }
     }
 
     /// Moves the clock on, without ticking.
@@ -117,7 +119,13 @@ impl TestGateway {
         sent: &Sent,
         usage: impl Fn(Shared) -> Option<Usage>,
     ) -> Option<Box<Grant>> {
-        self.allocator.allocate(usage, &[(0, sent.demand()?)].into(), &[]).remove(&0).map(Box::new)
+        let demands = [(0, sent.demand()?)].into();
+        let usages = Shared::ALL.map(|resource| {
+            let now = usage(resource);
+            let queue = self.queues[resource as usize].renew(now.unwrap_or_default().queue);
+            now.map(|it| if resource.has_many_machines() { Usage { queue, ..it } } else { it })
+        });
+        self.allocator.allocate(|it| usages[it as usize], &demands, &[]).remove(&0).map(Box::new)
     }
 
     /// Of the first call that has ended since this was last asked.
