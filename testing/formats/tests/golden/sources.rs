@@ -26,6 +26,8 @@ const EXEMPT: &[&str] = &[
     "meridian_replication::dedup::session::StoredMarks",
     // Tests restore the files that earlier builds wrote.
     "meridian_stores::archive::backup::",
+    // It is only measured, to charge a call for its memory.
+    "meridian_roles::gateway::calls::read::search::Hits",
     // Calls cross the wire as protobuf or JSON. Only the benchmark's own record holds them encoded.
     "meridian_model::api::",
     // These are only ever JSON or TOML, which name their fields.
