@@ -88,6 +88,10 @@ fn a_sequencer_that_seals_orphans_breaks_the_order_whether_or_not_the_first_writ
             let mut old = hubs(sim, WEST);
             old.extend(replicas(sim, FIRST).into_iter().filter(|_| is_first_lost));
             let links = lose_the_block(sim, &old, &peers(sim, WEST), 0).await;
+            // Whichever stripe reports first is sealed first, so the first write's starts late.
+            replicas(sim, FIRST).iter().for_each(|replica| sim.world().crash(*replica));
+            sim.sleep(3 * MOMENT).await;
+            replicas(sim, FIRST).iter().for_each(|replica| sim.world().restart(*replica));
             assert_orphaned(sim, &links).await;
         });
         let message = failure.unwrap_err().message;
