@@ -112,6 +112,7 @@ were found in sweeps, and have no test of their own. `testing/sim/src/progress/t
 What is left is shown by `half_the_links_break_as_every_round_trip_jumps_to_two_seconds`, in `grey.rs`, which is expected to fail. `one_good_link_between_two_distant_regions`, in `grey.rs`, failed in one run of 75.
 It passed all its 500 once [leaders were judged by their oldest record](../a-return-under-load.md#a-congested-leader). Which change did that was not traced.
 Later changes redrew them, and seed 267 now runs as `a_distant_region_has_no_good_link_to_the_winner_of_a_second_election`, which is expected to fail.
+They have since been redrawn again. That seed no longer stalls, so it is back among the 500. Nothing was done about its cause, which no test now shows.
 
 ## Cost
 

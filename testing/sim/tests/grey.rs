@@ -85,8 +85,6 @@ fn one_good_link_between_two_regions() {
 }
 
 const ONE_DISTANT_LINK: Incident = Incident::OneLink { round_trip: Duration::from_secs(2) };
-/// This seed of that pattern has a test of its own.
-const LEFT_OUT_REGION: u64 = 267;
 
 /// Finding the detour takes up to 6 s of the 13. If it leads to the region without the leader, a
 /// commit may take seven crossings more. No story forces that, so this tries many seeds.
@@ -96,7 +94,7 @@ fn one_good_link_between_two_distant_regions() {
     let next_seed = AtomicU64::new(0);
     let search = || {
         let seeds = std::iter::repeat_with(|| next_seed.fetch_add(1, Ordering::Relaxed));
-        let mut seeds = seeds.take_while(|seed| *seed < SEEDS).filter(|it| *it != LEFT_OUT_REGION);
+        let mut seeds = seeds.take_while(|seed| *seed < SEEDS);
         let failure = seeds.find_map(|seed| incident(seed, ONE_DISTANT_LINK).err());
         next_seed.store(SEEDS, Ordering::Relaxed);
         failure
@@ -108,12 +106,4 @@ fn one_good_link_between_two_distant_regions() {
         searches.into_iter().filter_map(|it| it.join().unwrap()).min_by_key(|it| it.seed)
     });
     assert_eq!(failure, None);
-}
-
-/// East wins a second election over its one link to west. Central must copy its verdicts from west.
-// Known issue: far-elections.
-#[test]
-#[should_panic(expected = "stalled past")]
-fn a_distant_region_has_no_good_link_to_the_winner_of_a_second_election() {
-    incident(LEFT_OUT_REGION, ONE_DISTANT_LINK).unwrap();
 }
