@@ -29,7 +29,7 @@ Triples are east / central / west, in ms.
 | thousand frames a second | 450 | 430 | |
 | nodes' cores; cores that the hosts stole | 96.9; 39.3 | 97.2; 39.2 | about 25 |
 
-The limit on waits is one round trip to the nearest other region, which any commit that survives a region's loss needs. The limit on cores is [the roofline](where-the-cores-go.md) of the work that the calls and the stores cannot avoid.
+The limit on waits is one round trip to the nearest other region, which any commit that survives a region's loss needs. The limit on cores is an earlier review's estimate from profiles, and was not measured here. Most of it is 16 cores for the stores' cache misses and compression, and 5 for the kernel's 12 µs a call.
 These are single runs. The old build's refusals came mostly in its first 40 s, after which it acked about 99%, so a longer run would have narrowed the gap in updates. The new build acked at least 95% in every ten seconds.
 
 ## One transaction, phase by phase
