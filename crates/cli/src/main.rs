@@ -135,24 +135,19 @@ fn main() -> ExitCode {
     if exit == Exit::Success && output::is_lost() { Exit::Error } else { exit }.into()
 }
 
-/// The parser offers the global options to every command. This refuses one that is typed for a command
-/// which would ignore it. Its environment variable may be meant for other commands, and is let be.
+/// The parser offers the global options to every command. This refuses secrets that are typed for a command
+/// which would ignore them. Their environment variables may be meant for other commands, and are let be.
 fn parse() -> Result<Cli, clap::Error> {
     let mut parser = Cli::command();
     let matches = parser.try_get_matches_from_mut(std::env::args_os())?;
     let cli = Cli::from_arg_matches(&matches).map_err(|error| error.format(&mut parser))?;
     let (ignored, why): (&[&str], _) = match &cli.command {
         #[cfg(feature = "lab")]
-        CliCommand::Demo(_) => {
-            (&["cluster", "secrets", "token_file"], "`demo`, which makes its own in --dir")
-        }
+        CliCommand::Demo(_) => (&["secrets", "token_file"], "`demo`, which makes its own in --dir"),
         CliCommand::Start(args) if args.is_bare() => (
             &["secrets", "token_file"],
             "a bare `start`, which has no TLS or tokens; see `meridian init`",
         ),
-        CliCommand::Restore(args) if args.dir.is_some() => {
-            (&["cluster", "secrets", "token_file"], "--dir, which makes a cluster of its own")
-        }
         _ => return Ok(cli),
     };
     match ignored.iter().find(|id| matches.value_source(id) == Some(ValueSource::CommandLine)) {

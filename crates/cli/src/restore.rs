@@ -33,7 +33,7 @@ pub(crate) struct RestoreArgs {
     /// its transactional attributes unless any are given
     /// [default: fill the empty cluster of --cluster]
     #[arg(long)]
-    pub(crate) dir: Option<PathBuf>,
+    dir: Option<PathBuf>,
     /// Restore a backup that release 0.2.0 wrote to. It is sound unless its cluster had a retention and
     /// ran `reshard --archive`: see docs/operations/backups.md
     #[arg(long)]

@@ -189,7 +189,6 @@ fn an_option_that_would_be_ignored_is_refused() {
         ("start --dir file --indexed a", "--restored"),
         ("start --dir file", "--secrets keys"),
         ("demo --dir file", "--secrets keys"),
-        ("restore --from absent --dir file", "--cluster other.toml"),
         ("init --found", "--replicas 1"),
         ("init --found", "--cores 4"),
         ("init --found", "--workload peak.toml"),
