@@ -13,7 +13,7 @@ use super::harness::{DemoProcess, RunningCommand, TIMEOUT, eventually, meridian,
 
 fn start(demo: &DemoProcess, node: &str, flag: &str) -> RunningCommand {
     let arguments = format!("start --cluster cluster.toml --node {node} --dir {node} {flag}");
-    RunningCommand(meridian(&demo.path(""), &arguments).stderr(Stdio::null()).spawn().unwrap())
+    RunningCommand(meridian(&demo.path(""), &arguments).spawn().unwrap())
 }
 
 /// Starts one node of a stopped region. Returns the state of each of its replicas.
