@@ -89,8 +89,10 @@ impl Mirror {
                 self.disputed_head = Some(head);
             }
             TapeMessage::Records { .. } if self.is_paused => {}
-            TapeMessage::Records { first, records, .. } => {
-                let next = self.follower.received(now, from, head, first, records);
+            TapeMessage::Records { first, parent, records } => {
+                let own = (head, || self.tape.fingerprint(head));
+                let theirs = (first, parent.filter(|_| !Bug::SkipComparison.is_planted()));
+                let next = self.follower.received_on_branch(now, from, own, theirs, records);
                 self.tape.extend(next.into_iter().take_while(accepts), disk);
                 // The source would mistake any lingering for a queue at this disk, and slow down.
                 if self.follower.has_backlog(now) {

@@ -295,10 +295,7 @@ impl Tape {
         if !(self.base()..=self.head).contains(&index) {
             return None;
         }
-        let of = |at| {
-            let data = self.with(Index(at), |record| record.data.clone());
-            (!data.is_empty()).then(|| codec::extend_hash(at, &data))
-        };
+        let of = |at| fingerprint_of(Index(at), &self.with(Index(at), |it| it.data.clone()));
         let at_base = if self.base() == Index::ZERO { Some(0) } else { self.base.fingerprint };
         (self.base().next().0..=index.0).rev().find_map(of).or(at_base)
     }
@@ -479,4 +476,9 @@ impl RecordSource for CommittedTape<'_> {
     fn checkpoint(&self) -> Option<(Index, Bytes)> {
         self.tape.checkpoint.clone()
     }
+}
+
+/// The fingerprint of a tape that ends with this record. An empty record leaves that of the one before.
+pub(crate) fn fingerprint_of(at: Index, data: &[u8]) -> Option<u64> {
+    (!data.is_empty()).then(|| codec::extend_hash(at.0, data))
 }

@@ -214,3 +214,18 @@ fn records_that_came_early_follow_those_that_fill_the_gap() {
     }
     assert_eq!(tape, [1, 2, 3, 4, 5, 6, 7, 8, 9]);
 }
+
+/// Record 1 is lost on the way, and record 2 arrives. The source may then be put back, and write another 1.
+#[test]
+fn records_that_came_early_are_dropped_if_another_branch_fills_the_gap() {
+    let after_old = Some(meridian_model::codec::extend_hash(1, b"old"));
+    for (filler, expected) in [("old", "old,next"), ("new", "new"), ("", "")] {
+        let mut follower = Follower::new(TAPE, [TapeSource::ranked(peer(0), 0)]);
+        let mut receive = |first, parent, record: &'static str| {
+            let (own, theirs) = ((Index(0), || Some(0)), (Index(first), parent));
+            follower.received_on_branch(Instant::ZERO, peer(0), own, theirs, vec![record.into()])
+        };
+        assert!(receive(2, after_old, "next").is_empty());
+        assert_eq!(receive(1, Some(0), filler).join(&b","[..]), expected.as_bytes());
+    }
+}
