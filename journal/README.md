@@ -86,6 +86,7 @@ Triples are east / central / west, in ms. The least that physics allows a commit
 - [check-of-shards-and-queries](check-of-shards-and-queries.md): the independent check of these, and of reshards and upgrades.
 
 ## Results
+- [cost-of-the-third-edition](cost-of-the-third-edition.md): cores, waits and chains against 0.3.0, in alternating runs.
 - [where-the-time-goes](where-the-time-goes.md): the whole peak on 75 machines, by phase and by machine, beside the limits.
 - [many-machines-again](many-machines-again.md): returns, a repair and cuts at the whole peak, on 108 machines.
 - [peak-and-twice-the-peak](peak-and-twice-the-peak.md): 33 starved machines, beside 953ad49e.
