@@ -148,8 +148,8 @@ async fn a_region_with_one_machine_down_and_one_restarted_waits_and_status_names
     let _running = start(&demo, "east-2", "");
     let advises = async || {
         let status = demo.command("status").to_string();
-        (status.contains("restart of east-2") && status.contains("meridian vouch east"))
-            .then_some(())
+        let parts = ["your word, on east-2", "on east-2 has restarted", "meridian vouch east"];
+        parts.iter().all(|part| status.contains(part)).then_some(())
     };
     eventually("status names the command", advises).await;
     let write =
