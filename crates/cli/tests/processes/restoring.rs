@@ -1,6 +1,6 @@
 //! A node knows when its folder is a copy, or can be told. A region that cannot know waits.
 
-use std::process::{Command, Stdio};
+use std::process::Command;
 
 use meridian_admin::{ClusterStatus, wait_for};
 use meridian_model::Region;
