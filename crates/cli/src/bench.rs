@@ -7,7 +7,7 @@ use std::time::{Duration, SystemTime};
 
 use anyhow::{Context as _, Result, bail};
 use meridian_lab::bench::workload::{RunPlan, Scale, Workload};
-use meridian_lab::bench::{BenchOptions, Rendezvous};
+use meridian_lab::bench::{BenchOptions, LocalSize, Rendezvous};
 use meridian_model::Name;
 use tokio::signal::unix::{SignalKind, signal};
 
@@ -51,6 +51,9 @@ pub(crate) struct BenchArgs {
     /// three are only hubs [default: 3, and more for the roles that faults are aimed at]
     #[arg(long, value_name = "N", value_parser = nodes_in_a_region())]
     nodes: Option<u16>,
+    /// Lay the local cluster out for this scale on machines of four cores, whatever the load is
+    #[arg(long, value_name = "S")]
+    layout_scale: Option<f64>,
     /// Give the local cluster TLS and tokens
     #[arg(long)]
     secure: bool,
@@ -99,7 +102,7 @@ pub(crate) fn run(context: &GlobalArgs, args: BenchArgs) -> Result<Exit> {
     if context.cluster.is_some() && args.secure {
         return Ok(context.usage_error("a --cluster's own file says whether it is secured"));
     }
-    if context.cluster.is_some() && args.nodes.is_some() {
+    if context.cluster.is_some() && (args.nodes.is_some() || args.layout_scale.is_some()) {
         return Ok(context.usage_error("a --cluster's own file says what nodes it has"));
     }
     if context.cluster.is_none() && args.gateway.is_some() {
@@ -118,7 +121,7 @@ pub(crate) fn run(context: &GlobalArgs, args: BenchArgs) -> Result<Exit> {
     let options = BenchOptions {
         cluster,
         binary: std::env::current_exe()?,
-        nodes: args.nodes,
+        size: LocalSize { nodes: args.nodes, layout_scale: args.layout_scale },
         secure: args.secure,
         ordered: args.ordered,
         watched: args.watched,

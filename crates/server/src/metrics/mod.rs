@@ -22,7 +22,7 @@ pub(crate) use self::calls::{CallKind, CallMetrics};
 use self::gauges::labels;
 use crate::histogram::{DurationHistogram, HistogramFamily, Labels, SparseHistogram};
 use crate::inbox::Inboxes;
-use crate::status::{ConsoleCounters, NodeStatus, RoleStatus};
+use crate::status::{ConsoleCounters, NodeStatus, Overhead, RoleStatus, usage};
 
 type Counters = Family<Labels, Counter>;
 type Durations = Family<Labels, Histogram, fn() -> Histogram>;
@@ -35,6 +35,7 @@ pub(crate) struct Metrics {
     hops: [DurationHistogram; Hop::ALL.len()],
     loop_seconds: Durations,
     sync_seconds: Durations,
+    syncs: Counter,
     slow_syncs: Family<Labels, Arc<SlowSyncs>>,
     new_file_seconds: Durations,
     written_bytes: Counters,
@@ -84,6 +85,7 @@ impl Default for Metrics {
             loop_seconds: Durations::new_with_constructor(durations),
             sync_seconds: Durations::new_with_constructor(durations),
             new_file_seconds: Durations::new_with_constructor(durations),
+            syncs: Counter::default(),
             slow_syncs: Family::default(),
             written_bytes: Family::default(),
             damaged_disks: Family::default(),
@@ -109,6 +111,7 @@ impl Metrics {
             sync_seconds: self.sync_seconds.get_or_create_owned(&labels(role)),
             new_file_seconds: self.new_file_seconds.get_or_create_owned(&labels(role)),
             written_bytes: self.written_bytes.get_or_create_owned(&labels(role)),
+            syncs: self.syncs.clone(),
             slow_syncs: self.slow_syncs.get_or_create_owned(&labels(role)),
         })
     }
@@ -120,7 +123,8 @@ impl Metrics {
 
     pub(crate) fn counters(&self) -> ConsoleCounters {
         let hops = Hop::ALL.map(|hop| (hop.name(), self.hops[hop as usize].snapshot()));
-        let [thread_cpu_ms, thread_wait_ms] = crate::status::usage::thread_times();
+        let [thread_cpu_ms, thread_wait_ms] = usage::thread_times();
+        let [idle_ms, stolen_ms] = usage::machine_times();
         ConsoleCounters {
             started_ms: self.started.as_millis() as u64,
             calls: self.calls.counts(false).map(|(name, count)| (name.into(), count)).collect(),
@@ -128,6 +132,14 @@ impl Metrics {
             hops: hops.into_iter().filter(|(_, it)| *it != SparseHistogram::default()).collect(),
             thread_cpu_ms,
             thread_wait_ms,
+            overhead: Overhead {
+                frames: self.traffic.sent_frames.get(),
+                bytes: self.traffic.sent_bytes.get(),
+                sleeps: usage::sleeps(),
+                syncs: self.syncs.get(),
+                idle_ms,
+                stolen_ms,
+            },
         }
     }
 

@@ -79,6 +79,23 @@ pub struct ConsoleCounters {
     pub thread_cpu_ms: BTreeMap<String, u64>,
     /// Their time in the kernel's run queue, likewise.
     pub thread_wait_ms: BTreeMap<String, u64>,
+    #[serde(default)]
+    pub overhead: Overhead,
+}
+
+/// The counts that a node's cores follow, and how much room its machine had.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Overhead {
+    /// The frames that it sent to other nodes, and their bytes.
+    pub frames: u64,
+    pub bytes: u64,
+    /// The times that one of its running threads went idle.
+    pub sleeps: u64,
+    /// The syncs of its logs.
+    pub syncs: u64,
+    /// The time that the whole machine's cores have been idle, and the time that its host has taken.
+    pub idle_ms: u64,
+    pub stolen_ms: u64,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]

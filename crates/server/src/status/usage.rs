@@ -46,14 +46,41 @@ pub(crate) fn thread_times() -> [BTreeMap<String, u64>; 2] {
         text("comm").zip(text("schedstat"))
     };
     let mut totals = [BTreeMap::new(), BTreeMap::new()];
-    let threads = fs::read_dir("/proc/self/task").into_iter().flatten().flatten();
-    for (name, times) in threads.filter_map(read) {
+    for (name, times) in threads().filter_map(read) {
         let nanos = times.split(' ').map_while(|field| field.parse::<u64>().ok());
         for (total, nanos) in totals.iter_mut().zip(nanos) {
             *total.entry(name.trim_end().to_owned()).or_default() += nanos / 1_000_000;
         }
     }
     totals
+}
+
+/// How often this process's running threads have gone idle. Only Linux tells that.
+pub(crate) fn sleeps() -> u64 {
+    let read = |thread: fs::DirEntry| {
+        let status = fs::read_to_string(thread.path().join("status")).ok()?;
+        let count = status.lines().find_map(|line| line.strip_prefix("voluntary_ctxt_switches:"));
+        count?.trim().parse::<u64>().ok()
+    };
+    threads().filter_map(read).sum()
+}
+
+fn threads() -> impl Iterator<Item = fs::DirEntry> {
+    fs::read_dir("/proc/self/task").into_iter().flatten().flatten()
+}
+
+/// The milliseconds that this machine's cores have been idle, and then those that its host has
+/// taken from them. Only Linux tells them.
+pub(crate) fn machine_times() -> [u64; 2] {
+    const MS_PER_TICK: u64 = 10;
+    let text = fs::read_to_string("/proc/stat").unwrap_or_default();
+    let ticks = Vec::from_iter(text.split_whitespace().skip(1).map_while(|it| it.parse().ok()));
+    match ticks[..] {
+        [_, _, _, idle, waiting_for_disk, _, _, stolen, ..] => {
+            [idle + waiting_for_disk, stolen].map(|ticks: u64| ticks * MS_PER_TICK)
+        }
+        _ => [0, 0],
+    }
 }
 
 /// The memory limit of this process's cgroup, if it has one.

@@ -24,6 +24,7 @@ mod tally;
 mod team;
 pub mod workload;
 
+pub use own_cluster::LocalSize;
 pub use run::{BenchOptions, run};
 pub use team::Rendezvous;
 

@@ -6,12 +6,25 @@ use anyhow::{Context, Result};
 use meridian_model::cluster::{ClusterFile, NodeConfig, RoleName};
 use meridian_model::durations;
 use meridian_model::{Cluster, Name};
+use meridian_planner::ExpectedLoad;
 use tempfile::TempDir;
 
 use super::workload::RunPlan;
 use crate::local::{
     FEWEST_NODES, FaultTarget, LocalCluster, LocalLayout, LocalOptions, TargetRole,
 };
+
+/// With a `layout_scale`, the size of this machine does not count, so that every machine gets the same layout.
+const CORES_OF_A_PLANNED_NODE: usize = 4;
+
+/// How large the benchmark's own cluster is, where that is not to follow from the load.
+#[derive(Clone, Copy, Debug, Default, PartialEq)]
+pub struct LocalSize {
+    /// The nodes of each region.
+    pub nodes: Option<u16>,
+    /// The scale of the workload that the roles are laid out for.
+    pub layout_scale: Option<f64>,
+}
 
 /// A new folder, which is deleted when dropped. Unless `parent` says where, it is on a real disk.
 pub(crate) fn scratch(parent: Option<&Path>) -> Result<TempDir> {
@@ -41,11 +54,11 @@ pub(crate) async fn start(
     plan: &RunPlan,
     binary: &Path,
     dir: &Path,
-    nodes: Option<u16>,
+    size: LocalSize,
     secure: bool,
     ordered: Vec<Name>,
 ) -> Result<LocalCluster> {
-    let mut layout = ClusterFile { secure, ..layout(plan, nodes, crate::bench::cores())? };
+    let mut layout = ClusterFile { secure, ..layout(plan, size, crate::bench::cores())? };
     layout.attributes.ordered.extend(ordered);
     let cluster = Cluster::new(layout.clone())?;
     let divides_a_region = plan.faults().any(|fault| {
@@ -66,10 +79,18 @@ pub(crate) async fn start(
 
 /// With no count of `nodes`, a region has three; and a role that a fault is aimed at gets more, of
 /// its own, so that the fault hits that role and nothing else.
-pub(crate) fn layout(plan: &RunPlan, nodes: Option<u16>, cores: usize) -> Result<ClusterFile> {
+pub(crate) fn layout(plan: &RunPlan, size: LocalSize, cores: usize) -> Result<ClusterFile> {
+    let LocalSize { nodes, layout_scale } = size;
     let regions: Vec<&str> = plan.regions().iter().map(String::as_str).collect();
     let light = LocalLayout::light(&regions, nodes.unwrap_or(FEWEST_NODES));
-    let mut file = LocalLayout { load: plan.load(), cores, ..light }.plan()?;
+    let (load, cores) = layout_scale.map_or((plan.load(), cores), |scale| {
+        let load = ExpectedLoad {
+            entities: plan.load().entities,
+            ..plan.workload.load(1.0).scaled(scale)
+        };
+        (load, regions.len() * usize::from(FEWEST_NODES) * CORES_OF_A_PLANNED_NODE)
+    });
+    let mut file = LocalLayout { load, cores, ..light }.plan()?;
     let compact = Cluster::new(file.clone())?;
     for fault in &plan.workload.faults {
         if let FaultTarget::One(region, part) = fault.fault_spec().aim(&compact)?
@@ -116,7 +137,20 @@ mod tests {
 
     fn lay_out(toml: &str, nodes: Option<u16>) -> Result<Cluster> {
         let scale = Scale { load: 0.25, data: None, duration_s: None };
-        Ok(Cluster::new(layout(&RunPlan::new(Workload::parse(toml)?, scale)?, nodes, 32)?)?)
+        let size = LocalSize { nodes, layout_scale: None };
+        Ok(Cluster::new(layout(&RunPlan::new(Workload::parse(toml)?, scale)?, size, 32)?)?)
+    }
+
+    #[test]
+    fn a_light_load_on_a_small_machine_can_have_the_layout_of_the_peak() {
+        let scale = Scale { load: 0.01, data: None, duration_s: None };
+        let plan = RunPlan::new(Workload::parse(FAILURES).unwrap(), scale).unwrap();
+        let spares = |layout_scale| {
+            let file = layout(&plan, LocalSize { nodes: Some(12), layout_scale }, 2).unwrap();
+            file.nodes.iter().filter(|node| node.roles.is_empty()).count()
+        };
+        assert!(spares(None) > 0);
+        assert_eq!(spares(Some(1.0)), 0);
     }
 
     #[test]

@@ -11,6 +11,7 @@ use meridian_model::{Attributes, Changes, Cluster, Key, Name, Region, limits};
 
 use super::caller::PreferredGateway;
 use super::load::{ClientAssignment, SharedStats};
+use super::own_cluster::LocalSize;
 use super::progress::RunStage;
 use super::report::{BenchReport, Measured};
 use super::steps::BenchRun;
@@ -36,8 +37,7 @@ pub struct BenchOptions {
     pub cluster: Option<Cluster>,
     /// The `meridian` binary, for that cluster's nodes.
     pub binary: PathBuf,
-    /// How many of those each region has.
-    pub nodes: Option<u16>,
+    pub size: LocalSize,
     /// Give that cluster TLS and tokens.
     pub secure: bool,
     /// The attributes that a local cluster keeps ordered.
@@ -62,8 +62,10 @@ pub struct BenchOptions {
 /// Every machine of the run gets the same report. Dropping this future stops the nodes that it
 /// started, and deletes its folder.
 pub async fn run(plan: RunPlan, options: BenchOptions) -> Result<BenchReport> {
-    let BenchOptions { binary, nodes, secure, rendezvous, region, keep, start_at, .. } = options;
+    let BenchOptions { binary, size, secure, rendezvous, region, keep, start_at, .. } = options;
     ensure!(options.check_share > 0.0, "the share of entities to check must be above 0");
+    let is_positive = |scale: f64| scale > 0.0 && scale.is_finite();
+    ensure!(size.layout_scale.is_none_or(is_positive), "the layout's scale must be above 0");
     let is_quiet = plan.workload.noise.is_quiet();
     ensure!(is_quiet || options.cluster.is_none(), "[noise] cannot be applied to a --cluster");
     let sample = EntitySample::of(options.check_share);
@@ -78,7 +80,7 @@ pub async fn run(plan: RunPlan, options: BenchOptions) -> Result<BenchReport> {
         None => {
             RunStage::announce("starting a local cluster");
             let local =
-                own_cluster::start(&plan, &binary, dir.path(), nodes, secure, options.ordered)
+                own_cluster::start(&plan, &binary, dir.path(), size, secure, options.ordered)
                     .await?;
             (Arc::clone(local.cluster()), Some(Arc::new(local)))
         }

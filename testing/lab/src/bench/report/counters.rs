@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use meridian_model::Cluster;
-use meridian_server::{ConsoleCounters, SparseHistogram};
+use meridian_server::{ConsoleCounters, Overhead, SparseHistogram};
 use serde::Serialize;
 
 use super::ByRegion;
@@ -37,6 +37,45 @@ pub(super) fn hops(cluster: &Cluster, samples: &[ClusterSample]) -> BTreeMap<Str
         }
     }
     hops
+}
+
+/// What the whole cluster did in a second. These counts repeat far better than cores or waits do.
+#[derive(Clone, Debug, Default, PartialEq, Serialize)]
+pub struct OverheadFigures {
+    pub frames_per_s: f64,
+    pub megabytes_per_s: f64,
+    pub sleeps_per_s: f64,
+    pub syncs_per_s: f64,
+    /// These two are of the nodes' machines. With few idle cores, waiting threads batch their work,
+    /// which flatters the other figures.
+    pub idle_cores: f64,
+    pub stolen_cores: f64,
+}
+
+pub(super) fn overhead(cluster: &Cluster, samples: &[ClusterSample]) -> OverheadFigures {
+    let nodes = Vec::from_iter((0..cluster.nodes().len()).map(|node| intervals(samples, node)));
+    let rate = |node: usize, count: fn(&Overhead) -> u64| {
+        let (mut growth, mut span) = (0, Duration::ZERO);
+        for (length, before, after) in &nodes[node] {
+            growth += count(&after.overhead).saturating_sub(count(&before.overhead));
+            span += *length;
+        }
+        if span.is_zero() { 0.0 } else { growth as f64 / span.as_secs_f64() }
+    };
+    let of_nodes = |count| (0..nodes.len()).map(|node| rate(node, count)).sum::<f64>();
+    // Nodes that share a machine all report its times, so only one of them counts.
+    let measured = cluster.nodes().iter().enumerate().filter(|(at, _)| !nodes[*at].is_empty());
+    let machines: BTreeMap<_, usize> =
+        measured.map(|(at, node)| (node.api.rsplit_once(':').map(|it| it.0), at)).collect();
+    let of_machines = |count| machines.values().map(|node| rate(*node, count)).sum::<f64>();
+    OverheadFigures {
+        frames_per_s: of_nodes(|it| it.frames),
+        megabytes_per_s: of_nodes(|it| it.bytes) / 1e6,
+        sleeps_per_s: of_nodes(|it| it.sleeps),
+        syncs_per_s: of_nodes(|it| it.syncs),
+        idle_cores: of_machines(|it| it.idle_ms) / 1e3,
+        stolen_cores: of_machines(|it| it.stolen_ms) / 1e3,
+    }
 }
 
 /// The cores that a node's threads of each name took, while it ran.

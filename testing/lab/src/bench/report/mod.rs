@@ -15,7 +15,7 @@ use std::borrow::Cow;
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-pub use counters::HopFigures;
+pub use counters::{HopFigures, OverheadFigures};
 use meridian_checker::{Breach, BreachKind, EntitySample};
 use meridian_model::{Cluster, Position, StoreKind};
 pub use recovery::FaultRecovery;
@@ -61,6 +61,7 @@ pub struct BenchReport {
     pub notes: Vec<String>,
     pub answers_checked: u64,
     pub server_cores: f64,
+    pub overhead: OverheadFigures,
     pub updates: UpdateFigures,
     pub transactions: TransactionFigures,
     pub reads: ReadFigures,
@@ -194,6 +195,7 @@ impl BenchReport {
             notes: notes(&generator, &episodes, &checked, sample),
             answers_checked: checked.checked.total(),
             server_cores: nodes.iter().map(|node| node.cores).sum(),
+            overhead: counters::overhead(cluster, loaded),
             updates: figures.updates(),
             transactions: figures.transactions(),
             reads: figures.reads(),

@@ -6,7 +6,7 @@ use std::fmt::{self, Display, Formatter};
 use meridian_protocol::hop::Hop;
 
 use super::series::NodeUse;
-use super::{BenchReport, ByRegion, HotFigures};
+use super::{BenchReport, ByRegion, HotFigures, OverheadFigures};
 
 const THREADS_SHOWN: usize = 6;
 
@@ -77,6 +77,14 @@ impl BenchReport {
         )?;
         let (servers, generator) = (self.server_cores, generator.cores);
         writeln!(f, "cores         {servers:.2} for the nodes, {generator:.2} for the generator")?;
+        let OverheadFigures { idle_cores, stolen_cores, megabytes_per_s, .. } = self.overhead;
+        writeln!(f, "machines      {idle_cores:.2} cores idle, {stolen_cores:.2} stolen")?;
+        let OverheadFigures { frames_per_s, sleeps_per_s, syncs_per_s, .. } = self.overhead;
+        writeln!(
+            f,
+            "each second   {frames_per_s:.0} frames and {megabytes_per_s:.1} MB between nodes, \
+             {sleeps_per_s:.0} sleeps, {syncs_per_s:.0} syncs"
+        )?;
         writeln!(f, "busiest       {}", self.top_threads(|node| &node.thread_cores))?;
         writeln!(f, "in run queue  {}\n", self.top_threads(|node| &node.thread_waits))
     }

@@ -2,7 +2,7 @@
 
 use meridian_model::cluster::ClusterFile;
 use meridian_model::{ClusterId, EntryCounts, Peer, Region};
-use meridian_server::{ConsoleCounters, Usage};
+use meridian_server::{ConsoleCounters, Overhead, Usage};
 use serde_json::{Value, json};
 
 use super::*;
@@ -221,4 +221,18 @@ fn hops_and_threads_count_only_the_run_and_go_on_through_a_restart() {
     let vote = &counters::hops(&cluster, &measured.samples)["vote"];
     assert_eq!(Vec::from_iter(vote.p99_ms.keys()), ["west"]);
     assert!((0.96..=1.0).contains(&vote.p99_ms["west"]), "{vote:?}");
+}
+
+#[test]
+fn frames_are_summed_over_nodes_and_idle_time_over_machines() {
+    let MadeUpRun { cluster, mut measured } = MadeUpRun::new(|_, now| now);
+    for (nth, total) in [(0, 500), (100, 500 + 9_700)] {
+        let overhead = Overhead { frames: total, idle_ms: 2 * total, ..Overhead::default() };
+        for node in [7, 8] {
+            let counted = ConsoleCounters { overhead, ..Default::default() };
+            measured.samples[nth].nodes[node].as_mut().unwrap().counters = Some(counted.into());
+        }
+    }
+    let figures = counters::overhead(&cluster, &measured.samples);
+    assert_eq!((figures.frames_per_s.round(), figures.idle_cores.round()), (2_000.0, 2.0));
 }
