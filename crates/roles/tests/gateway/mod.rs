@@ -9,6 +9,7 @@ mod heavy;
 mod hedges;
 mod isolation;
 mod layers;
+mod linger;
 mod memory;
 mod overload;
 mod pauses;

@@ -53,8 +53,11 @@ pub struct Census {
     /// For each region. A transaction's latency includes its read.
     pub transactions_p99: [Duration; 3],
     pub writes_p99: [Duration; 3],
-    /// Between machines, in the whole cluster; and those of them that are to or from a screen.
+    pub gets_p99: [Duration; 3],
+    /// Between machines, in the whole cluster; and those of them that carry queries or their answers, or
+    /// are to or from a screen.
     pub packets: f64,
+    pub query_packets: f64,
     pub screen_packets: f64,
     /// Between machines, in the whole cluster; and those of them that are sent to stores.
     pub bytes: f64,
@@ -80,6 +83,7 @@ impl Census {
             count.messages.map(|count| count as f64 / super::SPAN.as_secs_f64());
         // A packet's sender and its receiver have each counted it.
         self.packets += (queries + screens + other) / 2.0;
+        self.query_packets += queries / 2.0;
         self.screen_packets += screens / 2.0;
         self.bytes += count.bytes as f64 / super::SPAN.as_secs_f64();
         self.bytes_to_stores += count.bytes_to_stores as f64 / super::SPAN.as_secs_f64();

@@ -8,7 +8,7 @@ use meridian_planner::ExpectedLoad;
 use meridian_protocol::disk::SyncId;
 use meridian_protocol::status::Status;
 use meridian_protocol::{AdminCommand, BootId, Effect, Input, Message};
-use meridian_roles::gateway::CallId;
+use meridian_roles::gateway::{CallId, CallerId};
 use meridian_stores::StoreJob;
 
 use super::count::{Census, RoleCounters, Topic, p99};
@@ -101,6 +101,7 @@ pub(super) struct CensusHost {
 struct Latencies {
     transactions: [Vec<Duration>; 3],
     writes: [Vec<Duration>; 3],
+    gets: [Vec<Duration>; 3],
 }
 
 impl CensusHost {
@@ -200,6 +201,7 @@ impl CensusHost {
         let mut census = Census {
             transactions_p99: latencies.transactions.map(p99),
             writes_p99: latencies.writes.map(p99),
+            gets_p99: latencies.gets.map(p99),
             ..Census::default()
         };
         for CensusRole { peer, hosted, count, disk, .. } in roles {
@@ -317,10 +319,12 @@ impl CensusHost {
                 self.callers.insert(self.calls, caller);
                 // Every client has been answered before, though long ago.
                 let bookmark = self.oldest_bookmark.clone();
+                // Clients that run transactions have connections of their own.
+                let transacts = matches!(caller.operation, Purpose::Look | Purpose::Commit);
                 gateway.call(
                     now,
                     CallId(self.calls),
-                    Default::default(),
+                    CallerId { connection: Some(transacts.into()), ..CallerId::default() },
                     CallRequest { call, bookmark, timeout },
                 );
             }
@@ -398,6 +402,7 @@ impl CensusHost {
         let waited = now + delay - started;
         match (operation, self.traffic.follow(operation, reply)) {
             (Purpose::Write, _) => self.latencies.writes[region].push(waited),
+            (Purpose::Get, _) => self.latencies.gets[region].push(waited),
             (Purpose::Commit, _) => self.latencies.transactions[region].push(waited),
             (Purpose::Watch(_), Some((operation, call))) => {
                 let after = delay + POLL.saturating_sub(waited);

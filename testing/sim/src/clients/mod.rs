@@ -316,6 +316,7 @@ impl SimClient {
         let from = CallerId {
             holder: token.as_ref().map(|it| it.holder().clone()),
             session: self.connection,
+            connection: self.connection,
         };
         let context =
             CallContext { cover: session.cover.clone(), token, from, ..CallContext::default() };

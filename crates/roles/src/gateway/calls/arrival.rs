@@ -28,6 +28,7 @@ pub(super) fn open(
     let cluster_id = parts.region.cluster().id();
     let bookmark = bookmark.unwrap_or_else(|| Bookmark::at(cluster_id, Position::ZERO));
     validate(&call, &bookmark, &parts.region)?;
+    let may_linger = parts.stores.on_call(from.connection, &call);
     let id = CallNumber(*last_id + 1);
     let permit = parts.admission.enter(id, from, call.memory()).inspect_err(|_| {
         let stripe = call.plain_writes().next().map(|it| parts.region.cluster().stripe_of(it.1));
@@ -46,6 +47,7 @@ pub(super) fn open(
         proceeded,
         deadline,
         is_slow,
+        may_linger,
         freshness,
         held_up,
         permit,

@@ -26,6 +26,8 @@ pub(super) struct OpenCall {
     pub deadline: Instant,
     /// It is heavy or has a costly query, so its time says nothing of the cluster's health.
     pub is_slow: bool,
+    /// Its queries may wait a moment for others to the same machine.
+    pub may_linger: bool,
     pub freshness: Freshness,
     /// What it has asked of the region, for as long as the region has not let it go on.
     pub held_up: Option<(At, Intent)>,
@@ -128,8 +130,8 @@ impl<'a> Context<'a> {
         self.call.is_slow |=
             queries.iter().any(|(_, query)| first_budget(query) > QueryBudget::Light);
         let holder = self.call.permit.tenant().cloned();
-        let owner =
-            QueryOwner { call: self.call.id, holder, deadline: self.call.deadline, is_pinned };
+        let OpenCall { id: call, deadline, may_linger, .. } = *self.call;
+        let owner = QueryOwner { call, holder, deadline, is_pinned, may_linger };
         Ok(self.stores.ask(self.now, &owner, (at, self.region.view().head()), queries))
     }
 

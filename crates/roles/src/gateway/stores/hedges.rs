@@ -37,9 +37,11 @@ impl HedgePolicy {
         Self { usual: USUAL_TIMES.0 * 2, saved: MAX_SAVED, sent: VecDeque::new(), count: 0 }
     }
 
-    pub(super) fn watch(&mut self, now: Instant, id: CorrelationId) {
+    pub(super) fn watch(&mut self, sent: Instant, id: CorrelationId) {
         self.saved = (self.saved + EARNED).min(MAX_SAVED);
-        self.sent.push_back((now, id));
+        // A get that lingers may leave after one that began later.
+        let later = self.sent.iter().rev().take_while(|(other, _)| *other > sent).count();
+        self.sent.insert(self.sent.len() - later, (sent, id));
     }
 
     pub(super) fn record(&mut self, took: Duration) {

@@ -9,6 +9,7 @@ mod copies;
 pub(crate) mod digests;
 mod gather;
 mod hedges;
+mod linger;
 pub(crate) mod pages;
 mod pings;
 pub(crate) mod plans;
@@ -23,6 +24,7 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use meridian_flow::{Resource, Shared};
+use meridian_model::api::Call;
 use meridian_model::query::{Query, QueryAnswer, QueryError, VerifyId};
 use meridian_model::{Cluster, Instant, Peer, Position, Region};
 use meridian_protocol::{CorrelationId, Effect};
@@ -68,6 +70,7 @@ impl Stores {
     ) -> Woken {
         let woken = self.drop_tail(view);
         self.router.copies.configure(&cluster, me);
+        self.router.linger.configure(cluster.clone());
         self.cluster = cluster;
         woken
     }
@@ -111,6 +114,11 @@ impl Stores {
                 self.router.note_crowded(now, (kind, shard));
             }
         }
+    }
+
+    /// Takes note of a new call, and returns whether its queries may [`linger`].
+    pub(crate) fn on_call(&mut self, connection: Option<u64>, call: &Call) -> bool {
+        self.router.linger.on_call(connection, call)
     }
 
     pub(crate) fn new_verify_id(&self) -> VerifyId {
@@ -157,7 +165,8 @@ impl Stores {
 
     /// While some shard is full, every copy is asked how far it has come, so that reads can go by
     /// that.
-    pub(crate) fn heartbeat(&mut self, view: &RegionState, has_full_shard: bool) {
+    pub(crate) fn heartbeat(&mut self, now: Instant, view: &RegionState, has_full_shard: bool) {
+        self.router.linger.heartbeat(now);
         self.router.copies.heartbeat(view.head());
         if has_full_shard {
             self.router.ask_for_positions();
@@ -173,7 +182,7 @@ impl Stores {
     }
 
     pub(crate) fn wake_at(&self) -> Instant {
-        self.router.hedges.wake_at()
+        self.router.hedges.wake_at().min(self.router.linger.wake_at())
     }
 
     pub(crate) fn hedges_sent(&self) -> u64 {

@@ -12,6 +12,7 @@
 //! and stays with one copy for as long as that reports progress.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
 use std::time::Duration;
 
 use meridian_model::query::{Query, QueryAnswer, QueryBudget, QueryError, VerifyId};
@@ -23,6 +24,7 @@ use meridian_protocol::{CorrelationId, Effect, Message, QueryRequest, RegionHeal
 
 use super::copies::{CopySelector, ShardId};
 use super::hedges::HedgePolicy;
+use super::linger::Linger;
 use super::pings::{PING_EVERY, Pings};
 use super::slots::{QuerySlots, SlotClaim};
 use crate::gateway::CallNumber;
@@ -55,6 +57,8 @@ pub(crate) struct QueryOwner {
     pub deadline: Instant,
     /// It fails if this position is gone, having no other position or store to turn to.
     pub is_pinned: bool,
+    /// Its queries may [wait](Linger) for others to the same machine.
+    pub may_linger: bool,
 }
 
 struct PendingQuery {
@@ -87,6 +91,7 @@ pub(super) struct QueryRouter {
     home: Region,
     pub(super) copies: CopySelector,
     pub(super) hedges: HedgePolicy,
+    pub(super) linger: Linger,
     pings: Pings,
     next_id: CorrelationId,
     /// Boxed, since the map shifts its entries whenever the oldest is answered.
@@ -104,11 +109,17 @@ pub(crate) fn first_budget(query: &Query) -> QueryBudget {
 }
 
 impl QueryRouter {
-    pub(super) fn new(cluster: &Cluster, home: Region, gateway: u16, first: CorrelationId) -> Self {
+    pub(super) fn new(
+        cluster: &Arc<Cluster>,
+        home: Region,
+        gateway: u16,
+        first: CorrelationId,
+    ) -> Self {
         Self {
             home,
             copies: CopySelector::new(cluster, home, gateway),
             hedges: HedgePolicy::new(),
+            linger: Linger::new(cluster.clone(), Peer::Gateway { region: home, number: gateway }),
             pings: Pings::default(),
             next_id: first,
             pending: BTreeMap::new(),
@@ -150,9 +161,10 @@ impl QueryRouter {
         };
         if budget == QueryBudget::Light {
             // A store parks what is ahead of it, and has a limit of its own on that.
-            pending.ask(now, copy, self.home, &mut self.outbox);
+            let departure = self.linger.departure(now, copy, pending.owner.may_linger);
+            pending.ask(departure, copy, self.home, &mut self.outbox);
             if once <= head && self.has_second_copy(&pending) {
-                self.hedges.watch(now, id);
+                self.hedges.watch(departure, id);
             }
         } else if once <= head {
             pending.queue(now, &mut self.slots);
@@ -438,7 +450,8 @@ impl QueryRouter {
             let copy = pending.recovered_copy(now, &self.copies, self.home).unwrap_or(pending.copy);
             pending.ask(now, copy, self.home, &mut self.outbox);
         }
-        for (copy, queries) in std::mem::take(&mut self.outbox) {
+        self.linger.release_due(now);
+        for (copy, queries) in self.outbox.extract_if(.., |copy, _| !self.linger.holds(*copy)) {
             effects.send(copy, Message::Queries(queries));
         }
     }
@@ -463,6 +476,7 @@ impl QueryRouter {
                 && self.hedges.spend()
             {
                 self.outbox.entry(second).or_default().push(request.clone());
+                self.linger.release(now, second);
             }
         }
     }

@@ -134,8 +134,8 @@ impl Stores {
         let is_due = |it: &ShardTail| it.reading.is_none() && it.through < head && now >= it.due;
         for (shard, tail) in shards.iter_mut().filter(|(_, tail)| is_due(tail)) {
             tail.due = now + READ_TIMEOUT;
-            let owner =
-                QueryOwner { call: TAIL, holder: None, deadline: tail.due, is_pinned: false };
+            let (deadline, is_pinned, may_linger) = (tail.due, false, false);
+            let owner = QueryOwner { call: TAIL, holder: None, deadline, is_pinned, may_linger };
             let target = QueryTarget::AnyCopy(StoreKind::Stream, *shard);
             let query =
                 Query::ChangedKeys { buckets: quiet.buckets().clone(), after: tail.through };

@@ -110,6 +110,15 @@ impl Responder {
         }
     }
 
+    /// Identifies the call's connection among those that are open.
+    pub fn connection(&self) -> Option<u64> {
+        match self.caller.as_ref()? {
+            ResponseTarget::Unary(.., idle) => Some(Arc::as_ptr(idle.as_ref()?).addr() as u64),
+            ResponseTarget::OneOfMany(writes, _) => writes.responder().connection(),
+            _ => self.session(),
+        }
+    }
+
     /// The holder of the token that the call came with.
     pub fn holder(&self) -> Option<Key> {
         self.token.as_ref().map(|token| token.holder().clone())
