@@ -872,6 +872,9 @@ components:
             as_a_whole:
               type: boolean
               description: With `invalid`, for a whole call of many writes. No call with all of them takes effect. One with only some of them may have.
+            region_wide:
+              type: boolean
+              description: With status 503 or 504. The cause is the whole region, and not this gateway. Keep the connection, and wait or go to another region.
             look_after:
               $ref: "#/components/schemas/Position"
               description: With `too_old` for an id that has a stamp. If its request ever took effect, the stream has the id after this position.

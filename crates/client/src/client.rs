@@ -74,7 +74,7 @@ impl Client {
         let mut failure = resend::no_answer();
         let connected = timeout(self.timeout, async {
             loop {
-                match self.shared.routes.link(None, 0)?.reserve().await {
+                match self.shared.routes.link()?.reserve().await {
                     Ok(_) => return Ok::<_, api::Error>(()),
                     Err(error) if resend::is_denial(&error) => return Err(error),
                     Err(error) => failure = error,

@@ -98,7 +98,10 @@ impl Hedger {
             },
         };
         let mut state = lock(&self.0);
-        state.latencies[kind as usize].record(sent.elapsed());
+        // A refusal comes at once, and says nothing of how long a call that is served takes.
+        if !matches!(&answer, Ok(Err(error)) if error.code.is_refusal()) {
+            state.latencies[kind as usize].record(sent.elapsed());
+        }
         state.debt = state.debt.saturating_sub(matches!(answer, Ok(Ok(_))).into());
         Some(answer)
     }

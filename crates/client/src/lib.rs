@@ -84,6 +84,7 @@ mod discovery;
 mod error;
 mod forgotten;
 mod hedge;
+mod hold;
 mod link;
 mod own_writes;
 mod pages;

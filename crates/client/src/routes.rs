@@ -6,17 +6,21 @@
 //! that fails spread over all the others. A region is *down* once all its gateways have failed in
 //! a row. A region that is down is still dialled, and is used again as soon as a gateway answers.
 //! So is a gateway that the client prefers.
+//!
+//! A region that refuses as a whole is *closed*. The client keeps its link there, for the calls that
+//! are still served. The others make a *detour* to another region if they may, or are [held](Hold).
 
 use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
-use meridian_model::Key;
 use meridian_model::api::Error;
+use meridian_model::{Key, limits};
 use rand::seq::SliceRandom;
 use tokio::time::Instant;
 
 use crate::config::Gateways;
 use crate::discovery::{Discovery, KnownRegion, RegionListing};
+use crate::hold::Hold;
 use crate::link::{Access, GatewayLink, LinkPhase, LinkTiming};
 use crate::lock;
 
@@ -36,6 +40,25 @@ const MIN_LINK_AGE: Duration = Duration::from_secs(1);
 const FAILBACK_DELAY: Duration = Duration::from_secs(3);
 /// An unused link to another region is closed after this long.
 const REMOTE_LINGER: Duration = Duration::from_secs(5);
+/// The pause between attempts to reach a region on a detour. In a cut, they all fail.
+const DETOUR_PAUSE: Duration = Duration::from_secs(1);
+
+/// What a call does if its region is closed.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(crate) enum IfClosed {
+    /// Such a region serves it, as far as is known.
+    Send,
+    Wait,
+    Detour,
+}
+
+pub(crate) enum Way {
+    Usual(GatewayLink),
+    /// The call's region is closed. It makes a detour, or it is the one that tries the region again.
+    WhileClosed(GatewayLink),
+    /// It is not to be sent yet, because of this refusal, and should ask again at this time.
+    Held(Instant, Error),
+}
 
 /// In order of preference.
 pub(crate) struct RegionRoutes(Mutex<Vec<RegionRoute>>);
@@ -60,6 +83,7 @@ struct RegionRoute {
     failures: u32,
     /// Links in a row that came up and soon fell silent. That looks like overload, not a fault.
     silences: u32,
+    hold: Option<Box<Hold>>,
     discovery: Discovery,
     known: KnownRegion,
 }
@@ -79,19 +103,29 @@ impl RegionRoutes {
             refuge: None,
             failures: 0,
             silences: 0,
+            hold: None,
             discovery: Discovery::default(),
             known: KnownRegion::default(),
         });
         Self(Mutex::new(routes.collect()))
     }
 
-    /// A link to the region of the gateway `pinned_to`; or else to the first region that is not
-    /// down, after skipping `failovers` such regions.
-    pub(crate) fn link(
+    /// A link to the first region that is not down.
+    pub(crate) fn link(&self) -> Result<GatewayLink, Error> {
+        match self.way(None, 0, IfClosed::Send)? {
+            Way::Usual(link) | Way::WhileClosed(link) => Ok(link),
+            Way::Held(_, why) => Err(why),
+        }
+    }
+
+    /// A call's region is that of the gateway `pinned_to`; or else the first that is not down, after
+    /// skipping `failovers` such regions.
+    pub(crate) fn way(
         &self,
         pinned_to: Option<&str>,
         failovers: usize,
-    ) -> Result<GatewayLink, Error> {
+        if_closed: IfClosed,
+    ) -> Result<Way, Error> {
         let mut routes = lock(&self.0);
         routes.iter_mut().for_each(RegionRoute::update);
         if let Some(regions) = routes.iter_mut().find_map(RegionRoute::discover) {
@@ -113,7 +147,43 @@ impl RegionRoutes {
         for preferred in routes[..chosen].iter_mut().filter(|route| route.is_down()) {
             preferred.dial();
         }
-        Ok(routes[chosen].dial().clone())
+        if if_closed == IfClosed::Send || routes[chosen].hold.is_none() {
+            return Ok(Way::Usual(routes[chosen].dial().clone()));
+        }
+        let is_allowed = |rank: &usize| *rank == chosen || if_closed == IfClosed::Detour;
+        let mut next_look = Instant::now() + limits::TIMEOUT;
+        for rank in (0..routes.len()).filter(is_allowed) {
+            let route = &mut routes[rank];
+            if route.hold.as_mut().is_none_or(|hold| hold.take_turn()) {
+                return Ok(Way::WhileClosed(route.dial().clone()));
+            }
+            next_look =
+                route.hold.iter().map(|hold| hold.next_look()).fold(next_look, Instant::min);
+        }
+        let why = routes[chosen].hold.as_ref().expect("it was checked above").why.clone();
+        Ok(Way::Held(next_look, why))
+    }
+
+    /// Notes a refusal that every gateway of the link's region would give.
+    pub(crate) fn on_closed(&self, link: &GatewayLink, pause: Duration, why: &Error) {
+        self.change_hold(link, |hold| *hold = Some(Hold::new(pause, why.clone()).into()));
+    }
+
+    /// Notes that the link failed a call that was sent [`Way::WhileClosed`].
+    pub(crate) fn on_unreachable(&self, link: &GatewayLink, why: &Error) {
+        let new = || Hold::new(DETOUR_PAUSE, why.clone()).into();
+        self.change_hold(link, |hold| _ = hold.get_or_insert_with(new));
+    }
+
+    /// Notes that the link's region has taken a call that was sent [`Way::WhileClosed`].
+    pub(crate) fn on_open(&self, link: &GatewayLink) {
+        self.change_hold(link, |hold| *hold = None);
+    }
+
+    fn change_hold(&self, link: &GatewayLink, change: impl FnOnce(&mut Option<Box<Hold>>)) {
+        if let Some(route) = lock(&self.0).iter_mut().find(|route| route.has(link.address())) {
+            change(&mut route.hold);
+        }
     }
 
     /// The holder of the client's token, to whom its ids belong.
@@ -238,6 +308,7 @@ impl RegionRoute {
 
     /// Counts a link that has closed, and moves on to the next gateway.
     fn update(&mut self) {
+        self.hold.take_if(|hold| hold.has_lapsed());
         let Some((link, opened)) = &self.link else { return };
         match link.phase() {
             LinkPhase::Dialling => {}
@@ -288,9 +359,11 @@ impl RegionRoute {
 
     /// For a link that is dialled after every gateway has failed `rounds` times.
     fn timing(&self, rounds: u32) -> LinkTiming {
+        // Another region is further away.
+        let doublings = rounds + self.silences + u32::from(!self.home);
         LinkTiming {
             delay: if rounds == 0 { Duration::ZERO } else { REDIAL_DELAY * (1 << (rounds - 1)) },
-            timeout: PING_TIMEOUT * (1 << (rounds + self.silences).min(MAX_DOUBLINGS)),
+            timeout: PING_TIMEOUT * (1 << doublings.min(MAX_DOUBLINGS)),
             linger: (!self.home).then_some(REMOTE_LINGER),
         }
     }

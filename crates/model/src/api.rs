@@ -526,6 +526,9 @@ pub struct Error {
     pub in_every_send: bool,
     /// With `Invalid`: no call with all of these writes takes effect. One with only some may have.
     pub as_a_whole: bool,
+    /// With `Unavailable` or `Unknown`: the cause is the whole region, so changing to another of its
+    /// gateways does not help. Without it, the cause may be this gateway alone.
+    pub region_wide: bool,
 }
 
 impl Error {
@@ -546,6 +549,7 @@ impl Error {
             look_after: None,
             in_every_send: false,
             as_a_whole: false,
+            region_wide: false,
         }
     }
 
@@ -562,6 +566,11 @@ impl Error {
     #[must_use]
     pub fn of_many_writes(self) -> Self {
         Self { as_a_whole: self.in_every_send, in_every_send: false, ..self }
+    }
+
+    #[must_use]
+    pub fn region_wide(self) -> Self {
+        Self { region_wide: true, ..self }
     }
 
     #[must_use]

@@ -48,6 +48,9 @@ pub fn error(error: &Error) -> Json {
     if error.as_a_whole {
         json["as_a_whole"] = true.into();
     }
+    if error.region_wide {
+        json["region_wide"] = true.into();
+    }
     json!({"error": json})
 }
 

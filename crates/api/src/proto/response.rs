@@ -193,9 +193,19 @@ fn read_response(number: usize, it: &ProtoReader<'_>) -> Decoded<CallResponse> {
 
 impl<'a> ProtoMessage<'a> for Error {
     fn write(&self, out: &mut ProtoWriter<'_>) {
-        let Self { code, message, retry_after, kept, look_after, in_every_send, as_a_whole } = self;
+        let Self {
+            code,
+            message,
+            retry_after,
+            kept,
+            look_after,
+            in_every_send,
+            as_a_whole,
+            region_wide,
+        } = self;
         out.put(1, code).put(2, message).put(3, retry_after).put(4, kept).put(5, look_after);
         out.put(6, &in_every_send.then_some(true)).put(7, &as_a_whole.then_some(true));
+        out.put(8, &region_wide.then_some(true));
     }
 
     fn read(it: &ProtoReader<'a>) -> Decoded<Self> {
@@ -207,6 +217,7 @@ impl<'a> ProtoMessage<'a> for Error {
             look_after: it.get(5)?,
             in_every_send: it.get(6)?,
             as_a_whole: it.get(7)?,
+            region_wide: it.get(8)?,
         })
     }
 }

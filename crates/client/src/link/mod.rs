@@ -19,7 +19,7 @@ use meridian_api::frames;
 use meridian_api::proto::SESSION_REQUESTS;
 use meridian_model::api::{Call, CallRequest, CallResponse, Code, Error};
 use meridian_model::{Key, Stamp};
-use tokio::sync::{Notify, Semaphore, SemaphorePermit, oneshot};
+use tokio::sync::{Mutex as AsyncMutex, Notify, Semaphore, SemaphorePermit, oneshot};
 use tokio::task::AbortHandle;
 use tokio::time::Instant;
 
@@ -103,6 +103,7 @@ struct LinkShared {
     state: Mutex<LinkState>,
     /// Notified when a probe ends.
     probe_result: Notify,
+    stamp_fetch: AsyncMutex<()>,
 }
 
 #[derive(Default)]
@@ -143,7 +144,8 @@ pub(crate) struct SendPermit<'a> {
 impl GatewayLink {
     pub(crate) fn open(address: Arc<str>, access: Access, timing: LinkTiming) -> Self {
         let (permits, state, probe_result) = (Semaphore::new(0), Mutex::default(), Notify::new());
-        let shared = Arc::new(LinkShared { address, permits, state, probe_result });
+        let stamp_fetch = AsyncMutex::default();
+        let shared = Arc::new(LinkShared { address, permits, state, probe_result, stamp_fetch });
         let _driver = Arc::new(AbortOnDrop(driver::spawn(shared.clone(), access, timing)));
         Self { shared, _driver }
     }
@@ -164,6 +166,11 @@ impl GatewayLink {
     pub(crate) fn recent_stamp(&self) -> Option<Stamp> {
         let (stamp, heard) = lock(&self.shared.state).stamp?;
         (heard.elapsed() < STAMP_LIFE).then_some(stamp)
+    }
+
+    /// Held by the call that is asking the gateway for a stamp.
+    pub(crate) fn stamp_fetch(&self) -> &AsyncMutex<()> {
+        &self.shared.stamp_fetch
     }
 
     pub(crate) fn unanswered(&self) -> usize {
@@ -250,6 +257,7 @@ impl LinkShared {
         kind.inspect(|kind| state.throttles[*kind as usize].on_answer(&answer, timeout));
         match &answer {
             Err(error) if error.code == Code::Overloaded => state.overloaded = Some(Instant::now()),
+            Err(error) if error.region_wide => {}
             // The stamp may be what was wrong.
             Err(_) | Ok(CallResponse { stamp: None, .. }) => state.stamp = None,
             Ok(CallResponse { stamp: Some(stamp), .. }) => {

@@ -3,6 +3,7 @@
 mod admission;
 mod bookmarks;
 mod budgets;
+mod closed_region;
 mod denials;
 mod harness;
 mod heavy;

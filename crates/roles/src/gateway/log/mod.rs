@@ -141,7 +141,7 @@ impl Log {
     /// What to tell the caller of a submission that is given up. It is a refusal only if nothing
     /// was sent.
     pub(crate) fn giving_up(&self, id: CorrelationId, view: &RegionState) -> Error {
-        self.submitter.overdue(id, view.health())
+        self.submitter.overdue(id, view)
     }
 
     /// Takes a leader's answer or a verdict. Returns the call that must be told, if any.

@@ -144,7 +144,8 @@ impl PendingSubmit {
             return refusal;
         }
         let advice = "it may yet take effect; resend it with the same id to find out";
-        Error::new(Code::Unknown, format!("there was no answer in time, and {advice}"))
+        let message = format!("there was no answer in time, and {advice}");
+        Error { region_wide: refusal.region_wide, ..Error::new(Code::Unknown, message) }
     }
 
     /// Whether the denial of one copy shows that no other has run, or ever will.
@@ -290,8 +291,8 @@ impl Submitter {
     }
 
     /// What to tell a caller whose time has run out.
-    pub(super) fn overdue(&self, id: CorrelationId, health: RegionHealth) -> Error {
-        self.pending.get(&id).expect("its call is logging").giving_up(refusal(health))
+    pub(super) fn overdue(&self, id: CorrelationId, view: &RegionState) -> Error {
+        self.pending.get(&id).expect("its call is logging").giving_up(view.refusal())
     }
 
     /// Handles a leader's answer, or a verdict. Duplicates are usual, since every certifier sends
@@ -404,7 +405,7 @@ impl Submitter {
             let is_regional = matches!(pending.payload, Payload::Write(_, Ack::Regional, _));
             let leader = view.leader(pending.stripe());
             if view.health() == RegionHealth::CutOff && !is_regional {
-                results.push((pending.call, Err(pending.giving_up(refusal(RegionHealth::CutOff)))));
+                results.push((pending.call, Err(pending.giving_up(view.refusal()))));
             } else if pending.is_held {
                 continue;
             } else if let Some(&(last, at)) = self.decided.get(&pending.stripe())

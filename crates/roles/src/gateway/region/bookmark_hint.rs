@@ -37,7 +37,9 @@ impl HomeRegion {
             RegionHealth::Starting | RegionHealth::Diverged => return error,
             RegionHealth::CutOff | RegionHealth::Behind if needs_other_regions => return error,
             _ if !bookmark.unmerged.is_empty() => COVERS_UNMERGED_WRITES,
-            RegionHealth::CutOff if bookmark.position > self.view.head() => IS_AHEAD_OF_REGION,
+            RegionHealth::CutOff | RegionHealth::Behind if bookmark.position > self.view.head() => {
+                IS_AHEAD_OF_REGION
+            }
             _ => return error,
         };
         Error { message: format!("{}: {cause}", error.message), ..error }

@@ -55,6 +55,9 @@ pub(crate) struct HomeRegion {
     /// A call has just come that is ahead of the gateway, so a hub is asked for its progress.
     wants_progress: bool,
     next_progress_request: Instant,
+    /// A read has waited in vain for this position, while the region was catching up. Until it has
+    /// come, no read waits for a later one.
+    out_of_reach: Position,
 }
 
 /// Which log a hub's progress is from.
@@ -81,6 +84,7 @@ impl HomeRegion {
             wakes_at_heartbeat: false,
             wants_progress: false,
             next_progress_request: now,
+            out_of_reach: Position::ZERO,
         }
     }
 

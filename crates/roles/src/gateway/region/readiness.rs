@@ -4,6 +4,8 @@
 //! log's [foundations](super::view::Foundations) wakes every call. For anything else, a wait names
 //! what is [`Awaited`], and [`HomeRegion::has_come`] tests that.
 
+use std::time::Duration;
+
 use meridian_model::api::{Ack, At, Code, Error, IdempotencyKey};
 use meridian_model::{Bookmark, Date, Instant, LogId, LogPoint, LogTime, Position};
 use meridian_model::{SealedBlock, Transaction};
@@ -12,8 +14,12 @@ use meridian_protocol::timing::{HEARTBEAT, INDEX_LEASE};
 use meridian_protocol::{CorrelationId, RegionHealth};
 
 use super::waitlist::{AnyOf, Awaited};
-use super::{HomeRegion, branch, refusal};
+use super::{HomeRegion, branch};
 use crate::gateway::{CallNumber, gone};
+
+/// How long a region that is catching up keeps a read waiting for its bookmark's position. One that
+/// came from this region is reached sooner.
+const WAIT_WHILE_BEHIND: Duration = Duration::from_millis(250);
 
 /// What a call refers to, besides its bookmark.
 #[derive(Clone, Copy, Default)]
@@ -79,6 +85,7 @@ impl HomeRegion {
             *waiter.freshness = Freshness::Known;
         }
         if self.await_former_log(needs)?
+            || self.await_rejoin(now, waiter, needs)?
             || self.await_branch(now, waiter, needs)?
             || self.await_stamps(now, waiter.started, needs)?
         {
@@ -137,6 +144,38 @@ impl HomeRegion {
         }
     }
 
+    /// Returns whether a read must wait because its bookmark is ahead of a region that is catching up.
+    /// That may take minutes, and a region that is cut off comes no nearer. So the read is refused in
+    /// time for its caller to ask another region.
+    fn await_rejoin(
+        &mut self,
+        now: Instant,
+        waiter: &Waiter,
+        needs: &Needs,
+    ) -> Result<bool, Error> {
+        let is_ahead = needs.intent == Intent::Read
+            && !matches!(needs.at, At::Exactly(_) | At::Time(_))
+            && waiter.bookmark.position > self.view.head();
+        if !is_ahead || !matches!(self.view.health, RegionHealth::CutOff | RegionHealth::Behind) {
+            return Ok(false);
+        }
+        // A bookmark that can never be served is invalid, here as in any other region.
+        self.view.branch.is_behind(waiter.bookmark)?;
+        self.lacks_position(waiter.bookmark, needs)?;
+        let position = waiter.bookmark.position;
+        let is_further = (self.view.head().next()..=position).contains(&self.out_of_reach);
+        if self.view.health == RegionHealth::CutOff || is_further {
+            return Err(self.view.refusal());
+        }
+        if now - waiter.started >= WAIT_WHILE_BEHIND {
+            self.out_of_reach = position;
+            return Err(self.view.refusal());
+        }
+        self.wakes_at_heartbeat = true;
+        self.wants_progress |= now == waiter.started;
+        Ok(true)
+    }
+
     /// Returns whether the call has joined the waitlist, because the log has yet to reach its
     /// bookmark, or its snapshot unless that `is_known`.
     fn await_log(
@@ -148,10 +187,6 @@ impl HomeRegion {
         let is_fixed = matches!(needs.at, At::Exactly(_) | At::Time(_));
         let is_write = needs.intent != Intent::Read;
         let is_ahead = waiter.bookmark.position > self.view.head();
-        // No store here will reach such a bookmark, and its caller had better try another region.
-        if is_ahead && !is_write && !is_fixed && self.view.health == RegionHealth::CutOff {
-            return Err(refusal(RegionHealth::CutOff));
-        }
         // A position that the gateway has not heard of may be new, or may not exist. A barrier
         // tells which, and is also all that `latest` needs.
         let must_wait = match *waiter.freshness {
@@ -265,7 +300,7 @@ impl HomeRegion {
             }
             (RegionHealth::Open, _) => {}
             _ if is_local => return Ok(false),
-            (health @ RegionHealth::CutOff, _) => return Err(refusal(health)),
+            (RegionHealth::CutOff, _) => return Err(self.view.refusal()),
             _ => {}
         }
         Ok(true)

@@ -82,6 +82,8 @@ pub(crate) struct RegionState {
     /// Since when it has been cut off or behind, and the hint for its refusals.
     absent_since: Option<Instant>,
     retry_hint: Duration,
+    /// Most hubs have reported lately, so the region's other gateways see the same health.
+    hears_most_hubs: bool,
     hubs: Vec<Option<HubReport>>,
     /// When any hub first reported.
     first_heard: Option<Instant>,
@@ -112,6 +114,7 @@ impl RegionState {
             health_since: Instant::ZERO,
             absent_since: None,
             retry_hint: RETRY_HINT,
+            hears_most_hubs: false,
             hubs: vec![None; cluster.lanes().len()],
             first_heard: None,
             dissent: vec![false; cluster.lanes().len()],
@@ -415,6 +418,7 @@ impl RegionState {
     pub(super) fn check_health(&mut self, now: Instant) -> bool {
         let current =
             self.hubs.iter().flatten().filter(|report| now - report.heard < REGION_METADATA_LIFE);
+        self.hears_most_hubs = 2 * current.clone().count() > self.hubs.len();
         let best = current.map(|report| (report.health, report.round_trip)).min();
         let (best, round_trip) = best.unwrap_or((RegionHealth::Starting, self.round_trip));
         let best = if self.has_diverged() { RegionHealth::Diverged } else { best };
@@ -439,7 +443,10 @@ impl RegionState {
     }
 
     pub(super) fn require_undiverged(&self) -> Result<(), Error> {
-        if self.has_diverged() { Err(refusal(RegionHealth::Diverged)) } else { Ok(()) }
+        if self.has_diverged() {
+            return Err(refusal(RegionHealth::Diverged).region_wide());
+        }
+        Ok(())
     }
 
     pub(super) fn require_snapshot(&self) -> Result<(), Error> {
@@ -448,10 +455,14 @@ impl RegionState {
 
     /// For whatever needs a new position.
     pub(crate) fn require_open(&self) -> Result<(), Error> {
-        match self.health {
-            RegionHealth::Open => Ok(()),
-            health => Err(refusal(health).retry_after(self.retry_hint)),
-        }
+        if self.health == RegionHealth::Open { Ok(()) } else { Err(self.refusal()) }
+    }
+
+    /// Refuses a call because of the region's present health. A gateway that hears only a minority of
+    /// the hubs may be cut off together with them, from a region that is well.
+    pub(crate) fn refusal(&self) -> Error {
+        let region_wide = self.hears_most_hubs && self.health != RegionHealth::Open;
+        Error { region_wide, ..refusal(self.health).retry_after(self.retry_hint) }
     }
 
     /// Replaces the bookmark's blocks that have been folded with a position that covers them.

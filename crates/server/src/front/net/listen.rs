@@ -39,6 +39,7 @@ use crate::front::auth::{Authenticator, ConnectionAuth, reject};
 use crate::front::net::pacing::PacedSocket;
 use crate::front::net::streams::{STREAMS, WINDOW_BYTES, hold_for};
 use crate::front::wire::direct::{is_direct, mark_direct};
+use crate::front::wire::errors::RegionWide;
 use crate::front::wire::session::upgrade::Upgrade;
 use crate::strangers::{Stranger, Strangers};
 
@@ -217,7 +218,8 @@ async fn serve_http(
                 mark_direct(response.headers_mut());
             }
             // A balancer that passes TCP through can lead only a new connection to another gateway.
-            if response.status() == StatusCode::SERVICE_UNAVAILABLE {
+            let is_region_wide = response.extensions().get::<RegionWide>().is_some();
+            if response.status() == StatusCode::SERVICE_UNAVAILABLE && !is_region_wide {
                 response.headers_mut().insert(CONNECTION, HeaderValue::from_static("close"));
             }
             // HTTP/2 says `Connection: close` by a frame.

@@ -31,6 +31,10 @@ pub(crate) fn why_cut_off(error: &axum::Error) -> Option<Error> {
     causes.find_map(|cause| cause.downcast_ref().cloned())
 }
 
+/// Marks a response as a refusal that every gateway of the region would give.
+#[derive(Clone, Copy)]
+pub(crate) struct RegionWide;
+
 pub(crate) struct HttpError(Error);
 
 impl From<Error> for HttpError {
@@ -47,6 +51,9 @@ impl IntoResponse for HttpError {
             response.headers_mut().insert(RETRY_AFTER, (seconds as u64).into());
         } else if self.0.code == Code::Unauthenticated {
             response.headers_mut().insert(WWW_AUTHENTICATE, HeaderValue::from_static("Bearer"));
+        }
+        if self.0.region_wide {
+            response.extensions_mut().insert(RegionWide);
         }
         response
     }
