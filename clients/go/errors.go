@@ -62,6 +62,8 @@ type failure struct {
 	InEverySend bool `json:"in_every_send"`
 	// AsAWhole says that of every call with all of these writes, as each earlier send of ours was.
 	AsAWhole bool `json:"as_a_whole"`
+	// RegionWide says that the cause is the whole region, and not the gateway.
+	RegionWide bool `json:"region_wide"`
 }
 
 func (f *failure) isFinal() bool {

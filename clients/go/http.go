@@ -31,6 +31,7 @@ type answer struct {
 	status   int
 	region   string
 	isDirect bool
+	level    *level
 	body     []byte
 }
 
@@ -92,7 +93,7 @@ func (c *Client) exchange(ctx context.Context, url string, header http.Header, b
 	defer response.Body.Close()
 	text, err := io.ReadAll(response.Body)
 	region, isDirect := response.Header.Get(regionHeader), response.Header.Get(directHeader) != ""
-	return answer{response.StatusCode, region, isDirect, text}, err
+	return answer{response.StatusCode, region, isDirect, parseLevel(response.Header.Get(levelHeader)), text}, err
 }
 
 // probe finds out whether a gateway is running at all.

@@ -56,6 +56,7 @@ type call struct {
 	client *Client
 	path   string
 	body   object
+	stage  stage
 	// reply is where the answer is decoded to. With many writes, their parts have it instead.
 	reply any
 	// parts has one for a write or a transaction, one for each of many writes, and none for a query.
@@ -125,6 +126,11 @@ func (c *call) isMisdirected() bool {
 	return c.route == nil && wanted != "" && c.answeredIn != "" && c.answeredIn != wanted
 }
 
+// mayLeaveRegion reports whether any region would take it.
+func (c *call) mayLeaveRegion() bool {
+	return c.route == nil && c.region == "" && !(c.givenName != "" && c.isPlainWrite())
+}
+
 func (c *call) isRegional() bool { return c.body["ack"] == Regional }
 
 // reopenRegional puts in doubt each write that has had a regional ack.
@@ -190,7 +196,11 @@ func (c *call) json(bookmark string, timeout time.Duration) ([]byte, error) {
 
 // query makes a call that has no effect. It sends *anchor, and leaves the answer's bookmark there.
 func (c *Client) query(ctx context.Context, path string, body object, anchor *string, reply any) error {
-	it := call{client: c, path: path, body: body, anchor: *anchor, reply: reply}
+	return c.queryAt(ctx, "", path, body, anchor, reply)
+}
+
+func (c *Client) queryAt(ctx context.Context, at stage, path string, body object, anchor *string, reply any) error {
+	it := call{client: c, path: path, body: body, stage: at, anchor: *anchor, reply: reply}
 	if err := it.deliver(ctx); err != nil {
 		return err
 	}

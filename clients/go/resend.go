@@ -8,6 +8,7 @@ package meridian
 //   - A refusal is about only the send that it answers, and ends no doubt about an earlier one.
 //   - An HTTP proxy may repeat a send, and pass on only the last answer. So a refusal that has come
 //     through one leaves doubt.
+//   - An error about the whole region is no fault of the gateway, and the client stays with it.
 
 import (
 	"cmp"
@@ -36,6 +37,8 @@ const (
 	margin         = 200 * time.Millisecond
 	firstPause     = 10 * time.Millisecond
 	pauseDoublings = 5
+	// Each refusal for overload doubles the wait that it asks for, this often at most.
+	overloadDoublings = 4
 	// How often a request that has never run is given a newer stamp, because it was too old.
 	mostRestamps = 4
 	// A gateway answers within two minutes.
@@ -48,9 +51,10 @@ var errSlow = errors.New("the gateway is running, but slow to answer")
 
 // pause has jitter, which keeps callers that failed together from coming back together.
 func pause(failures int, atLeast time.Duration) time.Duration {
-	wait := max(atLeast, firstPause<<min(failures, pauseDoublings))
-	return wait + rand.N(wait/4)
+	return jittered(max(atLeast, firstPause<<min(failures, pauseDoublings)))
 }
+
+func jittered(wait time.Duration) time.Duration { return wait + rand.N(wait/4) }
 
 // sleep reports whether the context outlasted the wait.
 func sleep(ctx context.Context, wait time.Duration) bool {
@@ -67,17 +71,25 @@ func sleep(ctx context.Context, wait time.Duration) bool {
 type delivery struct {
 	*call
 	deadline time.Time
-	failover failover
+	// shedDeadline is half way there. A call that was shed is not tried again after it, since it would
+	// more likely run out of time than be served.
+	shedDeadline time.Time
+	failover     failover
+	// needsOpenRegion says that it is of a kind that a closed region refuses, or that one has refused it.
+	needsOpenRegion bool
 	// isSettling says that the caller has been told that the outcome is unknown.
 	isSettling bool
 	hasSkipped bool
 	refusals   uint
+	overloads  int
 	restamps   int
 	// refusal is the latest, which names a cause. So it is reported even if a later send is lost.
 	refusal string
-	// These three are set by a send that is not answered. The last ends the loop.
+	// These are set by a send that is not answered, or is held back. The last ends the loop.
 	why        string
 	retryAfter time.Duration
+	heldFor    time.Duration
+	wasShed    bool
 	final      *Error
 }
 
@@ -88,14 +100,20 @@ func (c *call) deliver(ctx context.Context) *Error {
 	deadline, _ := ctx.Deadline()
 	d := delivery{call: c, failover: failover{}, isSettling: c.isInDoubt(), why: "no gateway answered in time"}
 	d.deadline = deadline.Add(-min(margin, time.Until(deadline)/10))
+	d.shedDeadline = deadline.Add(-time.Until(deadline) / 2)
+	d.needsOpenRegion = c.parts != nil && !c.isRegional()
 	var wait time.Duration
 	for failures := 0; !c.isAnswered && d.final == nil; failures++ {
-		if time.Until(d.deadline) <= wait || !sleep(ctx, wait) {
+		isLate := time.Until(d.deadline) <= wait || (d.wasShed && time.Until(d.shedDeadline) < wait)
+		if isLate || !sleep(ctx, wait) {
 			return &Error{Code: ErrRefused, Message: cmp.Or(d.refusal, d.why), cause: cmp.Or(ctx.Err(), context.DeadlineExceeded)}
 		}
-		d.retryAfter = 0
+		d.retryAfter, d.heldFor, d.wasShed = 0, 0, false
 		d.send(ctx)
-		wait = pause(failures, d.retryAfter)
+		if wait = pause(failures, d.retryAfter); d.heldFor > 0 {
+			sleep(ctx, min(d.heldFor, time.Until(d.deadline)))
+			wait = 0
+		}
 	}
 	return d.final
 }
@@ -106,6 +124,25 @@ type target struct {
 	gateway      string
 	credentials  *credentials
 	probeTimeout time.Duration
+	// whileClosed says that the call's own region is closed. It goes to another, or tries that again.
+	whileClosed bool
+}
+
+// chooseRoute gives nil if the call is held back.
+func (d *delivery) chooseRoute() (_ *route, whileClosed bool) {
+	usual := cmp.Or(d.route, d.failover.choose(d.client.routes))
+	why, isClosed := usual.hold.reason()
+	if !isClosed || !d.needsOpenRegion {
+		return usual, false
+	}
+	allowed := []*route{usual}
+	if d.mayLeaveRegion() {
+		allowed = d.client.routes
+	}
+	d.refusal = cmp.Or(d.refusal, "held back after another call was refused: "+why)
+	chosen, wait := firstOpen(allowed)
+	d.heldFor = wait
+	return chosen, true
 }
 
 func (d *delivery) send(ctx context.Context) {
@@ -116,9 +153,12 @@ func (d *delivery) send(ctx context.Context) {
 		d.why = "the client has too many calls in progress"
 		return
 	}
-	route := cmp.Or(d.route, d.failover.choose(d.client.routes))
+	route, whileClosed := d.chooseRoute()
+	if route == nil {
+		return
+	}
 	gateway, isDown := route.current()
-	to := target{route, gateway, d.client.credentials.Load(), probeTimeout << min(d.failover.rounds(route), probeDoublings)}
+	to := target{route, gateway, d.client.credentials.Load(), probeTimeout << min(d.failover.rounds(route), probeDoublings), whileClosed}
 	if d.isInDoubt() && d.holder != to.credentials.holder {
 		d.final = &Error{Code: ErrForbidden, Message: "only the holder that first sent it can resend it"}
 		return
@@ -145,6 +185,9 @@ func (d *delivery) send(ctx context.Context) {
 	}
 	d.holder = to.credentials.holder
 	got, it, mayHaveRun := d.post(ctx, to, d.path, body)
+	if whileClosed && got.status != 0 && got.status < http.StatusInternalServerError {
+		route.hold.opened()
+	}
 	// A given id's stamp may be from any region, and every other refuses it.
 	if mayHaveRun && d.isPlainWrite() && d.givenName == "" {
 		d.route = route
@@ -192,6 +235,11 @@ func (d *delivery) take(got answer) bool {
 
 // post gives an empty envelope if the send failed, and has then noted what to do about that.
 func (d *delivery) post(ctx context.Context, to target, path string, body []byte) (_ answer, _ envelope, mayHaveRun bool) {
+	header := to.credentials.header()
+	if _, level := to.route.lastHeard(to.gateway); path == d.path && !level.admits(path, d.stage, header) {
+		d.takeError(to, http.StatusTooManyRequests, &shedByClient)
+		return answer{}, envelope{}, false
+	}
 	limited, cancel := context.WithTimeout(ctx, longestSend)
 	defer cancel()
 	sending, abandon := context.WithCancelCause(limited)
@@ -200,7 +248,6 @@ func (d *delivery) post(ctx context.Context, to target, path string, body []byte
 	maySkip := d.parts == nil && d.route == nil && len(d.client.routes) > 1 && !d.hasSkipped
 	defer time.AfterFunc(probeEvery, func() { abandon(d.client.supervise(sending, to, maySkip)) }).Stop()
 
-	header := to.credentials.header()
 	markHop(header)
 	if d.region != "" {
 		header.Set(regionHeader, d.region)
@@ -217,7 +264,7 @@ func (d *delivery) post(ctx context.Context, to target, path string, body []byte
 		}
 		return got, envelope{}, hasConnected.Load()
 	}
-	to.route.answered()
+	to.route.answered(to.gateway, got.level)
 	d.client.discover(to.route, to.gateway)
 	d.wasRelayed, d.answeredIn = !got.isDirect, got.region
 	it := got.open()
@@ -229,17 +276,23 @@ func (d *delivery) post(ctx context.Context, to target, path string, body []byte
 	return got, it, true
 }
 
-// supervise returns once a send is no longer worth waiting for.
+// supervise returns once a send is no longer worth waiting for. A gateway that answers other calls is
+// not probed, and one that says that it is busy is not given up for being slow.
 func (c *Client) supervise(ctx context.Context, to target, maySkip bool) error {
-	for timeout := to.probeTimeout; ; timeout = probeTimeout << probeDoublings {
-		if err := c.probe(ctx, to.gateway, timeout); err != nil {
-			return err
+	for timeout := to.probeTimeout; ctx.Err() == nil; {
+		silence, level := to.route.lastHeard(to.gateway)
+		if silence >= probeEvery {
+			if err := c.probe(ctx, to.gateway, timeout); err != nil {
+				return err
+			}
+			silence, timeout = 0, probeTimeout<<probeDoublings
 		}
-		if maySkip {
+		if maySkip && level == nil {
 			return errSlow
 		}
-		sleep(ctx, probeEvery)
+		sleep(ctx, probeEvery-silence)
 	}
+	return ctx.Err()
 }
 
 func (d *delivery) wasSilent(ctx context.Context, to target, err error) {
@@ -247,6 +300,9 @@ func (d *delivery) wasSilent(ctx context.Context, to target, err error) {
 	// A caller that changes its mind says nothing about the gateway.
 	if ctx.Err() != context.Canceled {
 		d.failover.failed(to.route, to.gateway, true)
+		if to.whileClosed {
+			to.route.hold.unreachable(d.why)
+		}
 	}
 }
 
@@ -260,7 +316,15 @@ func (d *delivery) takeError(to target, status int, it *failure) {
 	d.refusal = it.Message
 	if status == http.StatusTooManyRequests {
 		// An overloaded gateway is waited for: taking the load elsewhere would only spread it.
-		d.retryAfter = it.retryAfter()
+		d.retryAfter, d.wasShed = it.retryAfter()<<min(d.overloads, overloadDoublings), it.isShed()
+		d.overloads++
+		return
+	}
+	if it.RegionWide {
+		if it.Code == ErrRefused {
+			d.needsOpenRegion = true
+			to.route.hold.closed(it.retryAfter(), it.Message)
+		}
 		return
 	}
 	// The stamp may be what was wrong. But a balancer may take the regions in turn, so the request

@@ -39,6 +39,15 @@ type route struct {
 	listAt     time.Time
 	region     string
 	everListed map[string]bool
+	// heard is the latest answer from any of them.
+	heard heard
+	hold  hold
+}
+
+type heard struct {
+	gateway string
+	at      time.Time
+	level   *level
 }
 
 func newRoute(gateways []string) *route {
@@ -75,10 +84,23 @@ func (r *route) keepStamp(gateway string, it stamp) {
 	r.stamp, r.stampedBy = it, gateway
 }
 
-func (r *route) answered() {
+func (r *route) answered(gateway string, level *level) {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
-	r.silences = 0
+	r.silences, r.heard = 0, heard{gateway, time.Now(), level}
+}
+
+// lastHeard gives how long ago the gateway last answered, and its level unless that is out of date.
+func (r *route) lastHeard(gateway string) (time.Duration, *level) {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	if r.heard.gateway != gateway {
+		return longestSend, nil
+	}
+	if silence := time.Since(r.heard.at); silence >= levelLife {
+		return silence, nil
+	}
+	return time.Since(r.heard.at), r.heard.level
 }
 
 // failover counts one call's failures in each region. It moves on once each gateway there has failed.

@@ -260,7 +260,7 @@ func (a *attempt) fetch(wanted selection, first At) error {
 		body["pipelined"] = true
 	}
 	var reply readReply
-	if err := a.client.query(a.ctx, "read", body, &a.anchor, &reply); err != nil {
+	if err := a.query("read", body, &reply); err != nil {
 		a.failedFetch = err
 		return err
 	}

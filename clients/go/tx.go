@@ -46,6 +46,15 @@ func (a *attempt) call(body func(context.Context, *Tx) error) error {
 	return tx.failedWrite
 }
 
+// query tells the gateway whether the transaction has begun, since it sheds only one that has not.
+func (a *attempt) query(path string, body object, reply any) error {
+	at := laterCall
+	if a.anchor == "" {
+		at = firstCall
+	}
+	return a.client.queryAt(a.ctx, at, path, body, &a.anchor, reply)
+}
+
 func (tx *Tx) step(do func(*attempt) error) error {
 	tx.mutex.Lock()
 	defer tx.mutex.Unlock()

@@ -61,7 +61,7 @@ func (a *attempt) fetchHits(search searchRead, first At) (hits []string, _ error
 	body := first.into(object{"where": object{search.attribute: search.equals}, "for_transaction": true, "limit": mostHits + 1})
 	for {
 		var reply searchReply
-		if err := a.client.query(a.ctx, "search", body, &a.anchor, &reply); err != nil {
+		if err := a.query("search", body, &reply); err != nil {
 			return nil, err
 		}
 		a.snapshot, hits, body["page"] = &reply.Position, append(hits, reply.Entities...), reply.Next

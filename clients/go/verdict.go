@@ -39,6 +39,9 @@ func (c *Client) prepareCommit(reads, searches []object, conditions []Condition,
 		body["searches"] = searches
 	}
 	it := &call{client: c, path: "transact", reply: reply, parts: []*part{{body: body, key: key}}, pointers: pointers}
+	if len(reads) == 0 && searches == nil {
+		it.stage = firstCall
+	}
 	return &Request[Position]{it.withIDs(), func() (Position, error) { return reply.result(hidden) }}
 }
 

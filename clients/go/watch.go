@@ -72,7 +72,9 @@ type watch struct {
 	page string
 	// failures counts the streams since the last event.
 	failures int
-	yield    func(Event, error) bool
+	// closure is what ended the last stream, if that was the whole region and no fault of its gateway.
+	closure *failure
+	yield   func(Event, error) bool
 }
 
 func (w *watch) run(ctx context.Context) error {
@@ -95,11 +97,18 @@ func (w *watch) run(ctx context.Context) error {
 			patience <<= min(w.failures, snapshotDoublings)
 		}
 		gateway, _ := route.current()
+		w.closure = nil
 		if err := w.follow(ctx, route, gateway, patience); err != nil || ctx.Err() != nil {
 			return cmp.Or(err, ctx.Err())
 		}
-		w.failover.failed(route, gateway, false)
-		sleep(ctx, pause(w.failures, 0))
+		var retryAfter time.Duration
+		if w.closure != nil {
+			w.failover.skip(route)
+			retryAfter = w.closure.retryAfter()
+		} else {
+			w.failover.failed(route, gateway, false)
+		}
+		sleep(ctx, pause(w.failures, retryAfter))
 		w.failures++
 	}
 }
@@ -206,6 +215,9 @@ func (w *watch) follow(ctx context.Context, route *route, gateway string, patien
 // ifFinal passes over the denial of a token that has been replaced since it opened the stream.
 func (w *watch) ifFinal(opener *credentials, it *failure) error {
 	if it == nil || !it.isFinal() {
+		if it != nil && it.RegionWide {
+			w.closure = it
+		}
 		return nil
 	}
 	isDenial := it.Code == ErrUnauthenticated || it.Code == ErrForbidden

@@ -17,6 +17,7 @@ import httpx
 
 from ._errors import Invalid
 from ._resend import DIRECT_HEADER, REGION_HEADER, TOO_MANY_CALLS, Answer, Broken, Send
+from ._shedding import LEVEL_HEADER, Level
 
 CALLS_AT_ONCE = 64
 """Each takes a connection. Further calls wait for one, until their timeouts."""
@@ -36,7 +37,8 @@ def _broken(error: Exception) -> Broken:
 
 def _answered(response: httpx.Response) -> Answer:
     region, is_direct = response.headers.get(REGION_HEADER), DIRECT_HEADER in response.headers
-    return Answer(response.status_code, response.content, region, is_direct)
+    level = Level.parse(response.headers.get(LEVEL_HEADER, ""))
+    return Answer(response.status_code, response.content, region, is_direct, level)
 
 
 class _Pool(Generic[Http]):

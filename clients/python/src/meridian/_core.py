@@ -228,7 +228,9 @@ class Core(Generic[AnyConnections]):
         id: RequestId | None = None,
     ) -> PreparedRequest[Outcome]:
         body = given(reads=reads, conditions=conditions, writes=writes, searches=searches or None)
-        return PreparedRequest(self._session, "transact", body, parse_outcome, id)
+        prepared = PreparedRequest(self._session, "transact", body, parse_outcome, id)
+        prepared._stage = None if reads or searches else "first"
+        return prepared
 
     def _read(
         self, entities: str | Iterable[str], attributes: str | Iterable[str] | None, snapshot: Json

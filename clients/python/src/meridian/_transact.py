@@ -198,6 +198,8 @@ class BaseAttempt:
 
     def _deliver(self, prepared: PreparedRequest[T]) -> Steps[T]:
         prepared._anchor = self._anchor
+        if prepared._call != "transact":
+            prepared._stage = "later" if self._anchor else "first"
         result = yield from prepared._deliver(self._time_left())
         assert prepared._answer is not None
         self._anchor = prepared._answer["bookmark"]

@@ -7,7 +7,7 @@ from typing import Any
 
 from ._core import Core, given
 from ._errors import Denied, Invalid, Refused, TooOld, final_error
-from ._resend import PROBE_TIMEOUT, Answer, Steps, list_gateways, pause, read_json
+from ._resend import PROBE_TIMEOUT, Answer, Steps, list_gateways, pause, read_json, retry_after_of
 from ._session import Session
 from ._types import Change, Entry, Event, Json, Progress, SnapshotPage, parse_entities, parse_time
 
@@ -39,6 +39,8 @@ class Cursor:
         self._filter = given(entity=entity, prefix=prefix, share=share and f"{share[0]}/{share[1]}")
         self._failover, self._failures = session.failover(), 0
         self._anchor = ""
+        self._closure: Json | None = None
+        """What ended the stream, if that was the whole region and no fault of its gateway."""
         self._page: str | None = None
         """Where an unfinished snapshot goes on."""
         self._start: Progress | None = None
@@ -98,6 +100,7 @@ class Cursor:
             self._raise_if_final(body["error"])
 
     def _raise_if_final(self, described: Json) -> None:
+        self._closure = described if described.get("region_wide") else None
         error, has_new_token = (
             final_error(described),
             self._session.credentials != self._credentials,
@@ -110,9 +113,13 @@ class Cursor:
 
     def ended(self) -> float:
         """How long to wait before the next stream."""
-        self._failover.failed(self._route, self._gateway, silent=False)
+        closure, self._closure = self._closure, None
+        if closure:
+            self._failover.skip(self._route)
+        else:
+            self._failover.failed(self._route, self._gateway, silent=False)
         self._failures += 1
-        return pause(self._failures - 1)
+        return pause(self._failures - 1, retry_after_of(closure or {}))
 
     def feed(self, chunk: bytes) -> Iterator[Event]:
         """Yields only whole events, since a stream may break anywhere."""

@@ -9,8 +9,10 @@ import meridian.client.http.Exchange;
  *
  * @param region the place of the answering region in the cluster's list, or {@link #NO_REGION}
  * @param isDirect whether no HTTP proxy handled the request
+ * @param level null unless the gateway is busy
  */
-record Answer(int status, int region, boolean isDirect, JsonObject body, Failure failure) {
+record Answer(
+    int status, int region, boolean isDirect, Level level, JsonObject body, Failure failure) {
   static final int NO_REGION = -1;
 
   /** Every answer names its region in this, and a gateway refuses a request that names another. */
@@ -26,21 +28,22 @@ record Answer(int status, int region, boolean isDirect, JsonObject body, Failure
     byte[] text = exchange.readBody();
     int region = region(exchange.header(REGION_HEADER));
     boolean isDirect = exchange.header(DIRECT_HEADER) != null;
+    Level level = Level.parse(exchange.header(Level.HEADER));
     try {
       JsonObject body = Json.parse(text);
       if (body.has("error")) {
         Failure failure = Failure.fromJson(body.object("error"));
         if (failure.code().comesWith(status)) {
-          return new Answer(status, region, isDirect, body, failure);
+          return new Answer(status, region, isDirect, level, body, failure);
         }
       } else if ((status == 200 || status == 409) && !body.text("bookmark").isEmpty()) {
-        return new Answer(status, region, isDirect, body, null);
+        return new Answer(status, region, isDirect, level, body, null);
       }
     } catch (JsonObject.Malformed e) {
       // It is a proxy's own answer, or was cut short, and is reported below.
     }
     String why = "an answer with status " + status + " was not a gateway's";
-    return new Answer(status, region, isDirect, null, Failure.of(Failure.Code.UNKNOWN, why));
+    return new Answer(status, region, isDirect, level, null, Failure.of(Failure.Code.UNKNOWN, why));
   }
 
   private static int region(String header) {

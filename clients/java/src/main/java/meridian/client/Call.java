@@ -21,6 +21,8 @@ final class Call<R> {
   private final Map<String, Object> body;
   private final Function<JsonObject, R> decoder;
 
+  Level.Stage stage = Level.Stage.NONE;
+
   /** A query has none. */
   final List<Part> parts = new ArrayList<>();
 

@@ -26,6 +26,7 @@ import meridian.client.http.Exchange;
  *   <li>A request is put in doubt before each send, and taken out again only on evidence. Whatever
  *       is thrown in between therefore leaves it in doubt.
  *   <li>A refusal is about only the send that it answers, and ends no doubt about an earlier one.
+ *   <li>An error about the whole region is no fault of the gateway, and the client stays with it.
  * </ul>
  */
 final class Delivery {
@@ -46,6 +47,9 @@ final class Delivery {
   /** A gateway reads no more, and so cannot say whether a larger body is invalid in every send. */
   private static final int MOST_BODY_BYTES = 8 << 20;
 
+  /** Each refusal for overload doubles the wait that it asks for, this often at most. */
+  private static final int OVERLOAD_DOUBLINGS = 4;
+
   private static final int TOO_MANY_REQUESTS = 429;
 
   /** Where one send goes, and in whose name. */
@@ -58,19 +62,32 @@ final class Delivery {
   private final Call<?> call;
   private final Deadline deadline;
   private final Deadline gatewayDeadline;
+
+  /** A call that was shed is not tried again after this, since it would likely run out of time. */
+  private final Deadline shedDeadline;
+
   private final Failover failover;
 
   /** Whether the caller has already been told that the outcome is unknown. */
   private final boolean isSettling;
 
+  /** It is of a kind that a closed region refuses, or one has refused it. */
+  private boolean needsOpenRegion;
+
+  /** Whether the call's own region was closed when the latest send's route was chosen. */
+  private boolean isRegionClosed;
+
   private boolean hasSkipped;
   private int refusals;
+  private int overloads;
   private int restamps;
 
   // A send that fails sets these. A gateway's own reason says more than a later timeout does.
   private String lastObstacle = "no gateway answered in time";
   private String lastRefusal;
   private Duration retryAfter;
+  private long heldForNanos;
+  private boolean wasShed;
   private Failure finalFailure;
 
   Delivery(Session session, Call<?> call, Deadline deadline) {
@@ -79,6 +96,8 @@ final class Delivery {
     this.deadline = deadline;
     this.gatewayDeadline =
         new Deadline(deadline.nanoTime() - Math.min(MARGIN.toNanos(), deadline.nanosLeft() / 10));
+    this.shedDeadline = new Deadline(deadline.nanoTime() - deadline.nanosLeft() / 2);
+    this.needsOpenRegion = !call.isQuery() && !call.isRegional();
     this.failover = new Failover(session.routes);
     this.isSettling = call.isInDoubt();
   }
@@ -92,15 +111,18 @@ final class Delivery {
         if (Thread.interrupted()) {
           throw new InterruptedException();
         }
-        if (gatewayDeadline.nanosLeft() <= wait) {
+        if (gatewayDeadline.nanosLeft() <= wait || (wasShed && shedDeadline.nanosLeft() < wait)) {
           return Optional.of(
               Failure.of(
                   Failure.Code.REFUSED, Objects.requireNonNullElse(lastRefusal, lastObstacle)));
         }
         TimeUnit.NANOSECONDS.sleep(wait);
         retryAfter = Duration.ZERO;
+        heldForNanos = 0;
+        wasShed = false;
         sendWithPermit();
-        wait = Backoff.after(failures, retryAfter);
+        TimeUnit.NANOSECONDS.sleep(Math.min(heldForNanos, gatewayDeadline.nanosLeft()));
+        wait = heldForNanos > 0 ? 0 : Backoff.after(failures, retryAfter);
       }
     } catch (InterruptedException e) {
       Thread.currentThread().interrupt();
@@ -115,7 +137,10 @@ final class Delivery {
       return;
     }
     try {
-      Route route = failover.choose(call.region);
+      Route route = chooseRoute();
+      if (route == null) {
+        return;
+      }
       var to = new Target(route, route.gateway(), session.credentials, failover.rounds(route));
       if (call.isInDoubt() && !call.holder.equals(to.credentials().holder())) {
         finalFailure =
@@ -126,6 +151,29 @@ final class Delivery {
     } finally {
       session.permits.release();
     }
+  }
+
+  /** Gives null if the call is held back. */
+  private Route chooseRoute() {
+    Route usual = failover.choose(call.region);
+    Optional<String> closure = usual.hold.reason().filter(why -> needsOpenRegion);
+    isRegionClosed = closure.isPresent();
+    if (!isRegionClosed) {
+      return usual;
+    }
+    if (lastRefusal == null) {
+      lastRefusal = "held back after another call was refused: " + closure.get();
+    }
+    long shortest = Long.MAX_VALUE;
+    for (Route route : call.region == Answer.NO_REGION ? session.routes : List.of(usual)) {
+      long wait = route.hold.takeTurn();
+      if (wait == 0) {
+        return route;
+      }
+      shortest = Math.min(shortest, wait);
+    }
+    heldForNanos = shortest;
+    return null;
   }
 
   private boolean isRunning(Target to) throws InterruptedException {
@@ -296,6 +344,11 @@ final class Delivery {
   private Posted post(Target to, String path, byte[] body) {
     Map<String, String> headers = to.credentials().headers();
     headers.putAll(Answer.HOP_HEADERS);
+    boolean isTheCall = path.equals(call.path);
+    if (isTheCall && !isAdmitted(to, headers)) {
+      takeOverload(Level.SHED_MESSAGE, Level.SHED_RETRY_AFTER);
+      return new Posted(null, false);
+    }
     if (call.isQuery() && call.region != Answer.NO_REGION) {
       headers.put(Answer.REGION_HEADER, Integer.toString(call.region));
     }
@@ -308,7 +361,8 @@ final class Delivery {
     Deadline limit = deadline.earlierOf(Deadline.after(LONGEST_SEND));
     Exchange exchange = session.pool.exchange(to.gateway());
     var supervision =
-        session.supervisor.supervise(exchange, to.gateway(), limit, to.rounds(), maySkip);
+        session.supervisor.supervise(
+            exchange, to.route(), to.gateway(), limit, to.rounds(), maySkip);
     Answer answer;
     try (exchange;
         supervision) {
@@ -322,7 +376,10 @@ final class Delivery {
       }
       return new Posted(null, exchange.mayHaveBeenSent());
     }
-    to.route().answered(answer.region());
+    to.route().answered(to.gateway(), answer.region(), answer.level());
+    if (isRegionClosed && isTheCall && answer.status() < 500) {
+      to.route().hold.opened();
+    }
     session.discover(to.route(), to.gateway());
     call.wasRelayed = !answer.isDirect();
     if (answer.failure() != null) {
@@ -333,20 +390,45 @@ final class Delivery {
     return new Posted(answer, true);
   }
 
+  /** Adds the headers by which the gateway will decide the same. */
+  private boolean isAdmitted(Target to, Map<String, String> headers) {
+    if (call.stage != Level.Stage.NONE) {
+      headers.put(Level.TRANSACTION_HEADER, call.stage == Level.Stage.FIRST ? "first" : "later");
+    }
+    Level level = to.route().level(to.gateway());
+    return level == null || level.admits(call.path, call.stage, headers);
+  }
+
   private void wasSilent(Target to, String why) {
     lastObstacle = why;
     // A caller that changes its mind says nothing about the gateway.
     if (!Thread.currentThread().isInterrupted()) {
       failover.failed(to.route(), to.gateway(), true);
+      if (isRegionClosed) {
+        to.route().hold.unreachable(why);
+      }
     }
+  }
+
+  /** An overloaded gateway is waited for, since taking the load elsewhere would only spread it. */
+  private void takeOverload(String message, Duration hint) {
+    lastRefusal = message;
+    wasShed = message.endsWith(Level.LACK_OF_CORES);
+    retryAfter = hint.multipliedBy(1L << Math.min(overloads++, OVERLOAD_DOUBLINGS));
   }
 
   private void takeFailure(Target to, Answer answer) {
     Failure why = answer.failure();
     lastRefusal = why.message();
     if (answer.status() == TOO_MANY_REQUESTS) {
-      // An overloaded gateway is waited for, since taking the load elsewhere would only spread it.
-      retryAfter = why.retryAfter();
+      takeOverload(why.message(), why.retryAfter());
+      return;
+    }
+    if (why.isRegionWide()) {
+      if (why.code() == Failure.Code.REFUSED) {
+        needsOpenRegion = true;
+        to.route().hold.closed(why.retryAfter(), why.message());
+      }
       return;
     }
     // The stamp may be what was wrong. But a balancer may take the regions in turn, so the request

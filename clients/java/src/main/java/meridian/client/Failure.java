@@ -9,6 +9,7 @@ import java.util.OptionalLong;
  * inEverySend} or {@code asAWhole} says that the request itself is at fault.
  *
  * @param lookAfter where to look in the stream for a request whose id has been forgotten
+ * @param isRegionWide whether the cause is the whole region, and not the gateway
  */
 record Failure(
     Code code,
@@ -17,7 +18,8 @@ record Failure(
     OptionalLong lookAfter,
     TooOldException.Kept kept,
     boolean inEverySend,
-    boolean asAWhole) {
+    boolean asAWhole,
+    boolean isRegionWide) {
   private static final long LONGEST_RETRY_AFTER_MILLIS = Duration.ofDays(1).toMillis();
 
   enum Code {
@@ -48,7 +50,8 @@ record Failure(
   }
 
   static Failure of(Code code, String message) {
-    return new Failure(code, message, Duration.ZERO, OptionalLong.empty(), null, false, false);
+    return new Failure(
+        code, message, Duration.ZERO, OptionalLong.empty(), null, false, false, false);
   }
 
   static Failure fromJson(JsonObject error) {
@@ -64,7 +67,8 @@ record Failure(
             ? new TooOldException.Kept(kept.integer("oldest"), kept.integer("newest"))
             : null,
         error.isTrue("in_every_send"),
-        error.isTrue("as_a_whole"));
+        error.isTrue("as_a_whole"),
+        error.isTrue("region_wide"));
   }
 
   /** Whether sending the same again would get the same. */

@@ -179,8 +179,10 @@ final class ReadSet {
   }
 
   private <R> R query(String path, Map<String, Object> body, Function<JsonObject, R> decoder) {
+    var call = new Call<>(path, body, decoder, anchor);
+    call.stage = anchor.bookmark.isEmpty() ? Level.Stage.FIRST : Level.Stage.LATER;
     try {
-      return session.query(path, body, decoder, anchor, deadline);
+      return session.query(call, deadline);
     } catch (MeridianException e) {
       failedFetch = e;
       throw e;

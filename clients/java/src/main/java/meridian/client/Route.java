@@ -30,6 +30,13 @@ final class Route {
   /** The regions that have answered. Behind a balancer there may be several. */
   private final Set<Integer> regionsHeard = new HashSet<>();
 
+  final Hold hold = new Hold();
+
+  // These are of the latest answer.
+  private Address heardFrom;
+  private long heardAt;
+  private Level level;
+
   private String regionName;
   private int silences;
   private Deadline avoidUntil = Deadline.after(Duration.ZERO);
@@ -87,8 +94,20 @@ final class Route {
     stampExpiry = Deadline.after(STAMP_LIFE);
   }
 
-  synchronized void answered(int region) {
+  synchronized long nanosSinceAnswer(Address gateway) {
+    return gateway.equals(heardFrom) ? System.nanoTime() - heardAt : Long.MAX_VALUE;
+  }
+
+  /** Null unless the gateway has just said that it is busy. */
+  synchronized Level level(Address gateway) {
+    return nanosSinceAnswer(gateway) < Level.LIFE.toNanos() ? level : null;
+  }
+
+  synchronized void answered(Address gateway, int region, Level given) {
     silences = 0;
+    heardFrom = gateway;
+    heardAt = System.nanoTime();
+    level = given;
     if (region != Answer.NO_REGION) {
       regionsHeard.add(region);
     }

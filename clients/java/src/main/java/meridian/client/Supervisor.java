@@ -117,17 +117,24 @@ final class Supervisor implements AutoCloseable {
 
   /**
    * Watches over an exchange until the result is closed. It is aborted at the deadline, or once its
-   * gateway fails a probe, or, if it {@code isImpatient}, once its gateway passes one.
+   * gateway fails a probe, or, if it {@code isImpatient}, once its gateway proves to be running and
+   * not busy. A gateway that answers other calls is not probed.
    */
   Supervision supervise(
-      Exchange exchange, Address gateway, Deadline deadline, int rounds, boolean isImpatient) {
-    var supervision = new Supervision(exchange, gateway, deadline, rounds, isImpatient);
-    supervision.scheduleCheck();
+      Exchange exchange,
+      Route route,
+      Address gateway,
+      Deadline deadline,
+      int rounds,
+      boolean isImpatient) {
+    var supervision = new Supervision(exchange, route, gateway, deadline, rounds, isImpatient);
+    supervision.scheduleCheck(PROBE_EVERY.toNanos());
     return supervision;
   }
 
   final class Supervision implements AutoCloseable {
     private final Exchange exchange;
+    private final Route route;
     private final Address gateway;
     private final Deadline deadline;
     private final boolean isImpatient;
@@ -138,16 +145,22 @@ final class Supervisor implements AutoCloseable {
     private boolean isClosed;
 
     private Supervision(
-        Exchange exchange, Address gateway, Deadline deadline, int rounds, boolean isImpatient) {
+        Exchange exchange,
+        Route route,
+        Address gateway,
+        Deadline deadline,
+        int rounds,
+        boolean isImpatient) {
       this.exchange = exchange;
+      this.route = route;
       this.gateway = gateway;
       this.deadline = deadline;
       this.rounds = rounds;
       this.isImpatient = isImpatient;
     }
 
-    private synchronized void scheduleCheck() {
-      long wait = Math.min(PROBE_EVERY.toNanos(), deadline.nanosLeft());
+    private synchronized void scheduleCheck(long nanos) {
+      long wait = Math.min(nanos, deadline.nanosLeft());
       nextCheck = timer.schedule(this::check, wait, TimeUnit.NANOSECONDS);
     }
 
@@ -159,8 +172,11 @@ final class Supervisor implements AutoCloseable {
         exchange.abort("no answer came in time");
         return;
       }
-      scheduleCheck();
-      if (!isProbing) {
+      long untilSilent = PROBE_EVERY.toNanos() - route.nanosSinceAnswer(gateway);
+      scheduleCheck(untilSilent > 0 ? untilSilent : PROBE_EVERY.toNanos());
+      if (untilSilent > 0) {
+        abortUnlessPatient(true);
+      } else if (!isProbing) {
         isProbing = true;
         probe(gateway, rounds).thenAccept(obstacle -> probed(obstacle.isEmpty()));
       }
@@ -169,7 +185,11 @@ final class Supervisor implements AutoCloseable {
     private synchronized void probed(boolean isRunning) {
       isProbing = false;
       rounds = MOST_DOUBLINGS;
-      if (!isClosed && (!isRunning || isImpatient)) {
+      abortUnlessPatient(isRunning);
+    }
+
+    private synchronized void abortUnlessPatient(boolean isRunning) {
+      if (!isClosed && (!isRunning || (isImpatient && route.level(gateway) == null))) {
         wasOnlySlow = isRunning;
         exchange.abort(
             isRunning ? "it is running, but slow to answer" : "it has stopped answering");

@@ -78,6 +78,9 @@ record Verdict(
   static Call<Verdict> callFor(
       Map<String, Object> reads, List<Condition> conditions, List<Update> updates, Anchor anchor) {
     var call = new Call<>("transact", Map.of(), Verdict::fromJson, anchor);
+    if (reads.values().stream().noneMatch(it -> it instanceof List<?> list && !list.isEmpty())) {
+      call.stage = Level.Stage.FIRST;
+    }
     var writes = new ArrayList<Map<String, Object>>();
     String key = null;
     for (Update update : updates) {

@@ -49,6 +49,10 @@ public final class Watch implements Iterable<Event>, AutoCloseable {
   private final Filter filter;
   private final Duration timeout;
   private final Failover failover;
+
+  /** What ended the stream, if that was the whole region and no fault of its gateway. */
+  private Failure closure;
+
   private final CountDownLatch closed = new CountDownLatch(1);
 
   /** Where the next stream starts. It is never {@link Cursor.Now}. */
@@ -158,9 +162,16 @@ public final class Watch implements Iterable<Event>, AutoCloseable {
   }
 
   private void moveOn() {
-    failover.failed(route, gateway, false);
+    Duration retryAfter = Duration.ZERO;
+    if (closure == null) {
+      failover.failed(route, gateway, false);
+    } else {
+      failover.skip(route);
+      retryAfter = closure.retryAfter();
+      closure = null;
+    }
     try {
-      closed.await(Backoff.after(failures++, Duration.ZERO), TimeUnit.NANOSECONDS);
+      closed.await(Backoff.after(failures++, retryAfter), TimeUnit.NANOSECONDS);
     } catch (InterruptedException e) {
       Thread.currentThread().interrupt();
     }
@@ -261,6 +272,7 @@ public final class Watch implements Iterable<Event>, AutoCloseable {
 
   /** Passes over the denial of a token that has been replaced since it opened the stream. */
   private void throwIfFinal(Failure why) {
+    closure = why.isRegionWide() ? why : null;
     boolean isDenial =
         why.code() == Failure.Code.UNAUTHENTICATED || why.code() == Failure.Code.FORBIDDEN;
     if (why.isFinal() && !(isDenial && !session.credentials.equals(opener))) {

@@ -1,0 +1,94 @@
+"""What every client must do while its region refuses as a whole."""
+
+from functools import partial
+
+import httpx
+import pytest
+
+from faulty_gateway import Call, Meddle
+from harness import PATIENCE, Cluster, eventually
+from test_scenarios import BRIEFLY, Scene, Script, command, failure, forward, lose_call, scene
+
+__all__ = ["command", "scene"]
+
+
+def closed(retry_after_ms: int) -> Meddle:
+    return lambda call: call.error("unavailable", retry_after_ms=retry_after_ms, region_wide=True)
+
+
+def overtaken_by_a_cut(call: Call) -> bytes:
+    return call.error("unknown", region_wide=True)
+
+
+def test_a_client_keeps_its_gateway_and_its_stamp(scene: Scene, own: str) -> None:
+    scripts = [Script(overtaken_by_a_cut, *[closed(150)] * 4) for _ in range(2)]
+    stamps = Script()
+    client = scene.client(",".join(scene.faulty(write=it, stamp=stamps) for it in scripts))
+    client.write(own, n=1)
+    assert sorted(len(it.calls) for it in scripts) == [0, 6]
+    assert len(stamps.calls) == 1
+
+
+def test_calls_that_would_be_refused_are_held_and_others_are_not(scene: Scene, own: str) -> None:
+    """Any further transaction that was sent would be lost, and so end as unknown."""
+    script = Script(closed(100_000), then=lose_call)
+    client = scene.client(scene.faulty(transact=script))
+    add = partial(client.transact, ["add", own, "n", 1], timeout=BRIEFLY)
+    assert [failure(add, script), failure(add), failure(add)] == ["refused"] * 3
+    assert len(script.calls) == 1
+    assert client.get(own) is None
+
+
+def test_a_client_goes_to_another_region_once_it_can_and_comes_home(scene: Scene, own: str) -> None:
+    home, link, abroad = Script(then=closed(300)), Script(then=lose_call), Script()
+    reads_abroad = Script()
+    far = scene.faulty("central-1", other=link, transact=abroad, read=reads_abroad)
+    client = scene.client(scene.faulty(transact=home), far)
+    add = partial(client.transact, ["add", own, "n", 1])
+    assert failure(partial(add, timeout=2 * BRIEFLY), home) == "refused"
+    assert client.get(own) is None
+    assert (abroad.calls, reads_abroad.calls) == ([], [])
+
+    link.then = forward
+    add()
+    assert abroad.calls
+
+    def is_served_at_home() -> bool:
+        before = len(abroad.calls)
+        add()
+        return len(abroad.calls) == before
+
+    home.then = forward
+    eventually("the client comes home", is_served_at_home)
+
+
+def test_a_write_that_may_have_run_waits_for_its_region(scene: Scene, own: str) -> None:
+    home, abroad = Script(overtaken_by_a_cut, *[closed(50)] * 3), Script()
+    client = scene.client(scene.faulty(write=home), scene.faulty("central-1", write=abroad))
+    client.write(own, n=1)
+    assert (len(home.calls), abroad.calls) == (5, [])
+
+
+def test_a_watch_keeps_its_gateway(scene: Scene, own: str) -> None:
+    first = scene.set(own, n=1)
+    scripts = [Script(*[closed(150)] * 3) for _ in range(2)]
+    client = scene.client(",".join(scene.faulty(watch=it) for it in scripts))
+    assert client.do("watch", prefix=own, after=first - 1, through=first) == [first]
+    assert min(len(it.calls) for it in scripts) == 0
+
+
+@pytest.mark.parametrize("call", ["write", "transact"])
+def test_a_cut_off_region_says_so_and_keeps_the_connection(
+    demo: Cluster, own: str, call: str
+) -> None:
+    write = {"entity": own, "set": {"n": 1}}
+    body = write if call == "write" else {"writes": [write]}
+
+    def is_refused_by_region() -> bool:
+        answer = httpx.post(f"{demo.url('west-1')}/v1/{call}", json=body, timeout=PATIENCE)
+        is_refused = answer.status_code == 503 and answer.json()["error"].get("region_wide", False)
+        assert not is_refused or answer.headers.get("connection") != "close"
+        return is_refused
+
+    with demo.fault("cut", "west"):
+        eventually("west refuses as a whole", is_refused_by_region)
