@@ -4,6 +4,7 @@ use std::sync::{Arc, Mutex};
 use std::time::{Duration, SystemTime};
 
 use meridian_model::api::{Call, CallRequest, Code, Error, IdempotencyKey, in_another_region};
+use meridian_model::shedding::Stage;
 use meridian_model::{Bookmark, Key, Position, RequestId, Stamp, limits};
 
 use crate::link::IdScope;
@@ -42,6 +43,8 @@ pub struct PreparedRequest {
     pub(crate) transfer_time: Duration,
     /// Its first condition is the client's own test of pending values.
     pub(crate) has_assumption: bool,
+    /// Where in a transaction it is.
+    pub(crate) stage: Stage,
     pub(crate) _guard: Option<SequenceGuard>,
 }
 
@@ -61,6 +64,7 @@ impl From<CallRequest> for PreparedRequest {
             scope: None,
             transfer_time: Duration::ZERO,
             has_assumption: false,
+            stage: Stage::Unmarked,
             _guard: None,
         }
     }
@@ -71,6 +75,14 @@ impl PreparedRequest {
     /// has a stamp once the request has been sent, or [stamped](crate::Client::stamp).
     pub fn request(&self) -> &CallRequest {
         &self.request
+    }
+
+    /// Marks a read or a search as part of a transaction, so that an overloaded gateway sheds other gets
+    /// before it. [`Client::transact`](crate::Client::transact) marks its own.
+    #[must_use]
+    pub fn in_transaction(mut self, stage: Stage) -> Self {
+        self.stage = stage;
+        self
     }
 
     /// The id of a write or a transaction, as subscribers will see it.

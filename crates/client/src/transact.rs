@@ -22,6 +22,7 @@ use std::collections::VecDeque;
 
 use meridian_model::api::{self, At, Call, CallResponse, Code, Reply};
 use meridian_model::query::{Cell, EntityState};
+use meridian_model::shedding::Stage;
 use meridian_model::{
     Condition, Conflict, Decline, FieldRef, Key, Name, Outcome, Position, Read, Selection,
     Transaction, Value, WriteIntent,
@@ -447,6 +448,14 @@ impl Attempt {
         self.client.with_timeout(self.deadline.saturating_duration_since(Instant::now()))
     }
 
+    /// Makes a read or a search, and marks it as this transaction's.
+    async fn query(&self, call: Call) -> Result<Reply, Error> {
+        let stage = if self.snapshot.is_some() { Stage::Later } else { Stage::First };
+        let client = self.client();
+        let answer = client.send(&mut client.prepare(call).in_transaction(stage)).await;
+        Ok(answer.map_err(Error::Failed)?.reply)
+    }
+
     /// Reads whatever is wanted and not yet known. The first read chooses the snapshot.
     async fn fetch(&mut self, wanted: &[(Key, Selection)]) -> Result<Position, Error> {
         let unknown = wanted.iter().filter(|(key, what)| self.cached(key, what).is_none());
@@ -465,7 +474,7 @@ impl Attempt {
     ) -> Result<Position, Error> {
         let at = self.snapshot.map_or(first, At::Exactly);
         let call = Call::read(unknown.clone(), at, self.is_pipelined);
-        let reply = self.client().call(call).await?.reply;
+        let reply = self.query(call).await?;
         let (position, entities, mut pending) = reply.into_read().ok_or_else(wrong_reply)?;
         if !pending.is_empty() && std::mem::take(&mut self.is_pipelined) {
             // What the run has read already must not change under it.

@@ -4,5 +4,6 @@ mod calls;
 mod closed_region;
 mod hedge;
 mod resend;
+mod shedding;
 mod slow_links;
 mod throttle;

@@ -38,7 +38,8 @@ fn read(entity: &str) -> v1::ReadRequest {
 }
 
 fn batch(calls: impl Iterator<Item = Option<v1::request::Call>>) -> v1::SessionRequest {
-    let requests = calls.zip(0..).map(|(call, tag)| v1::Request { tag, call }).collect();
+    let requests =
+        calls.zip(0..).map(|(call, tag)| v1::Request { tag, call, ..Default::default() }).collect();
     v1::SessionRequest { requests, ping: true }
 }
 

@@ -7,4 +7,5 @@ mod grpc;
 mod http;
 mod import;
 mod old_reads;
+mod shedding;
 mod threads;

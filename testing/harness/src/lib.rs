@@ -18,7 +18,8 @@ use std::time::{Duration, Instant};
 use meridian_model::api::{Ack, At, Call, CallRequest, CallResponse, Code, Error, Reply};
 use meridian_model::cluster::{Change, ClusterFile};
 use meridian_model::query::ChangeEvent;
-use meridian_model::{Bookmark, Cluster, ClusterId, Position, Region, Selection, ValueRef};
+use meridian_model::shedding::{CallFamily, Level};
+use meridian_model::{Bookmark, Cluster, ClusterId, Key, Position, Region, Selection, ValueRef};
 use meridian_server::front::{self, Authenticator, ClientPing, GatewayJob, Responder};
 use meridian_stores::Recipes;
 use node::{TIMEOUT, TestNode};
@@ -71,6 +72,9 @@ pub struct Interposer {
     /// Every other call that reached a gateway, with that gateway's number.
     pub calls: Vec<(usize, CallRequest)>,
     pub held: Vec<HeldCall>,
+    /// What every gateway sheds, and how many calls they have shed.
+    pub level: Option<Level>,
+    pub shed: usize,
     /// How many pings have come. Every session opens with one.
     pub pings: usize,
     /// How many times a client has asked for the list of gateways.
@@ -95,6 +99,14 @@ impl front::Service for TestGateway {
         if let Some(interposer) = self.interposer.upgrade() {
             interposer.lock().unwrap().take(self.gateway, job);
         }
+    }
+
+    fn level(&self, _: Option<&Key>, _: Option<u64>) -> Option<Level> {
+        self.interposer.upgrade()?.lock().unwrap().level
+    }
+
+    fn on_shed(&self, _: CallFamily) {
+        self.interposer.upgrade().inspect(|it| it.lock().unwrap().shed += 1);
     }
 
     fn latest_configuration(&self) -> Option<Arc<Cluster>> {
@@ -128,6 +140,8 @@ impl TestCluster {
             calls,
             held,
             pings,
+            level: None,
+            shed: 0,
             listings: 0,
             configuration: Arc::clone(&file),
             held_pings,

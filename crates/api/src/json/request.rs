@@ -4,6 +4,7 @@ use std::collections::BTreeSet;
 
 use meridian_model::api::{Ack, Call, CallRequest, Error, IdempotencyKey, PageToken, PlainWrite};
 use meridian_model::query::{KeyFilter, Search};
+use meridian_model::shedding::CallFamily;
 use meridian_model::{
     Bookmark, Buckets, Changes, Key, Position, RequestId, ScanCursor, ScanQuestion, Selection,
     Transaction, limits,
@@ -46,6 +47,15 @@ impl Endpoint {
         ("/v1/import", Self::Import),
         ("/v1/stamp", Self::Stamp),
     ];
+
+    pub fn family(self) -> CallFamily {
+        match self {
+            Self::Write | Self::Writes => CallFamily::Write,
+            Self::Read | Self::Search | Self::Scan | Self::History => CallFamily::Query,
+            Self::Transact => CallFamily::Transact,
+            Self::Verify | Self::Import | Self::Stamp => CallFamily::Other,
+        }
+    }
 
     /// A scan also gives its question, for the answer's page token.
     pub fn parse_paged(self, body: &[u8]) -> Result<(CallRequest, Option<ScanQuestion>), Error> {

@@ -11,10 +11,13 @@ mod response;
 mod search;
 mod transaction;
 
-pub use request::{UnaryMethod, decode_request, decode_session, decode_watch, encode_request};
+pub use request::{
+    UnaryMethod, decode_request, decode_session, decode_watch, encode_request, encode_ticket,
+    peek_request,
+};
 pub use response::{
-    ERROR_TRAILER, decode_response, encode_response, encode_session, encode_unary, encode_watch,
-    error_from_status, status_from_error,
+    ERROR_TRAILER, decode_level, decode_response, encode_level, encode_response, encode_session,
+    encode_unary, encode_watch, error_from_status, status_from_error,
 };
 
 /// The messages and the gRPC client as prost and tonic generate them. Tests use them to call a

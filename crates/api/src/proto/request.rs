@@ -6,6 +6,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use meridian_model::api::{Ack, Call, CallRequest, Error, IdempotencyKey, PageToken, PlainWrite};
 use meridian_model::query::Search;
+use meridian_model::shedding::{CallFamily, Stage, Ticket};
 use meridian_model::{Bookmark, RequestId, Stamp, Transaction, limits};
 
 use super::BOOKMARK;
@@ -34,6 +35,9 @@ use calls::*;
 
 /// The number of the `timeout_ms` field, in every request.
 const TIMEOUT: usize = 15;
+/// The numbers of `draw` and `stage` in `Request`.
+const DRAW: usize = 13;
+const STAGE: usize = 14;
 
 /// Appends a `Request` with no tag. `timeout` is what is left of the request's own for this send.
 pub fn encode_request(request: &CallRequest, timeout: Duration, bytes: &mut Vec<u8>) {
@@ -54,6 +58,20 @@ pub fn encode_request(request: &CallRequest, timeout: Duration, bytes: &mut Vec<
         write_call(&request.call, out);
         out.put(BOOKMARK, &request.bookmark).put(TIMEOUT, &crate::millis(timeout).max(1));
     });
+}
+
+/// Appends the fields of a `Request` that hold its ticket.
+pub fn encode_ticket(ticket: Ticket, bytes: &mut Vec<u8>) {
+    let stage = Some(ticket.stage).filter(|stage| *stage != Stage::Unmarked);
+    ProtoWriter { bytes, cluster: None }.put(DRAW, &ticket.draw).put(STAGE, &stage);
+}
+
+/// Reads only as much of a `Request` as decides whether it is shed.
+pub fn peek_request(bytes: &[u8]) -> Result<(CallFamily, Ticket), Error> {
+    decode(bytes, |request| {
+        let family = UnaryMethod(request.which(WRITE..=STAMP)?).family();
+        Ok((family, Ticket::new(request.get(STAGE)?, request.get(DRAW)?)?))
+    })
 }
 
 /// Decodes a `Request`.
@@ -84,6 +102,15 @@ impl UnaryMethod {
             "Stamp" => STAMP,
             _ => return None,
         }))
+    }
+
+    pub fn family(self) -> CallFamily {
+        match self.0 {
+            WRITE | WRITES => CallFamily::Write,
+            READ | SEARCH | HISTORY | SCAN => CallFamily::Query,
+            TRANSACT => CallFamily::Transact,
+            _ => CallFamily::Other,
+        }
     }
 
     /// Decodes this method's request: a `WriteRequest`, a `ReadRequest`, and so on.
@@ -242,6 +269,12 @@ spelled!(Bookmark, Stamp);
 
 encoded_as! {
     PageToken as String: |it| it.0.as_str(), |it| Ok(PageToken(it));
+    Stage as u64: |it| *it as u64, |it| match it {
+        0 => Ok(Stage::Unmarked),
+        1 => Ok(Stage::First),
+        2 => Ok(Stage::Later),
+        _ => invalid(format!("{it} is not a stage of a transaction")),
+    };
     Ack as u64: |it| u64::from(*it == Ack::Regional), |it| match it {
         0 => Ok(Ack::Global),
         1 => Ok(Ack::Regional),

@@ -4,6 +4,7 @@ use std::time::Duration;
 
 use meridian_model::api::{CallResponse, Code, CopyDigest, Error, Reply, WriteResult};
 use meridian_model::query::{Change, Digest};
+use meridian_model::shedding::Level;
 use meridian_model::{Cluster, Outcome, Position, StoreKind};
 use tonic::Status;
 use tonic::metadata::MetadataValue;
@@ -19,6 +20,8 @@ use super::request::calls::*;
 pub const ERROR_TRAILER: &str = "meridian-error-bin";
 /// The number of `error` in `Response`.
 const ERROR: usize = 15;
+/// The number of `level` in `Response`.
+const LEVEL: usize = 13;
 /// The number of `stamp`, in every reply.
 const STAMP_FIELD: usize = 13;
 
@@ -42,6 +45,17 @@ pub fn encode_response(
     write_answer(answer, &mut ProtoWriter { bytes, cluster: Some(cluster) });
 }
 
+/// Appends the field of a `Response` that holds the gateway's level, if it has one.
+pub fn encode_level(level: Option<Level>, bytes: &mut Vec<u8>) {
+    ProtoWriter { bytes, cluster: None }.put(LEVEL, &level.map(|level| level.to_string()));
+}
+
+/// The level in a `Response`, if it has one that can be understood.
+pub fn decode_level(bytes: &[u8]) -> Option<Level> {
+    let budget = FieldBudget::unlimited();
+    ProtoReader::new(bytes, &budget).ok()?.get::<&str>(LEVEL).ok()?.parse().ok()
+}
+
 /// Appends the response of a unary gRPC method: a `WriteResponse`, a `ReadResponse`, and so on.
 pub fn encode_unary(response: &CallResponse, cluster: &Cluster, bytes: &mut Vec<u8>) {
     write_response(response, &mut ProtoWriter { bytes, cluster: Some(cluster) });
@@ -58,12 +72,16 @@ pub fn encode_watch(response: &CallResponse, cluster: &Cluster, bytes: &mut Vec<
 pub fn encode_session(
     answers: &[(u64, Result<CallResponse, Error>)],
     pong: bool,
+    level: Option<Level>,
     cluster: &Cluster,
     bytes: &mut Vec<u8>,
 ) {
     let mut out = ProtoWriter { bytes, cluster: Some(cluster) };
     for (tag, answer) in answers {
-        out.embed(1, |out| write_answer(answer, out.put(1, tag)));
+        out.embed(1, |out| {
+            write_answer(answer, out.put(1, tag));
+            encode_level(level, out.bytes);
+        });
     }
     out.put(2, &pong);
 }

@@ -220,7 +220,11 @@ async fn status_and_metrics_need_the_monitor_right_and_commands_an_administrator
 fn verify_in_a_session() -> Vec<u8> {
     use meridian_api::proto::v1::{Request, SessionRequest, request::Call};
     use prost::Message;
-    let requests = vec![Request { tag: 1, call: Some(Call::Verify(Default::default())) }];
+    let requests = vec![Request {
+        tag: 1,
+        call: Some(Call::Verify(Default::default())),
+        ..Default::default()
+    }];
     let message = SessionRequest { requests, ping: false }.encode_to_vec();
     [&[0, 0, 0, 0, message.len() as u8], &message[..]].concat()
 }

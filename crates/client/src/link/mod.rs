@@ -16,8 +16,9 @@ use std::task::Waker;
 use std::time::Duration;
 
 use meridian_api::frames;
-use meridian_api::proto::SESSION_REQUESTS;
+use meridian_api::proto::{self, SESSION_REQUESTS};
 use meridian_model::api::{Call, CallRequest, CallResponse, Code, Error};
+use meridian_model::shedding::{DRAWS, Level, Priority, Stage, Ticket};
 use meridian_model::{Key, Stamp};
 use tokio::sync::{Mutex as AsyncMutex, Notify, Semaphore, SemaphorePermit, oneshot};
 use tokio::task::AbortHandle;
@@ -38,8 +39,10 @@ const BATCH_THRESHOLD: usize = 48;
 const WRITE_BATCH_DELAY: Duration = Duration::from_millis(4);
 const BATCH_DELAY: Duration = Duration::from_millis(1);
 
-/// A gateway counts as overloaded for this long after such a refusal.
+/// A gateway counts as overloaded for this long after such a refusal, or an answer that says it is busy.
 const OVERLOADED_FOR: Duration = Duration::from_secs(5);
+/// Without an answer for this long the level is forgotten, so that calls go out and bring a new one.
+const LEVEL_LIFE: Duration = Duration::from_secs(1);
 
 /// An older stamp is not given to a new request, which might then be taken for a forgotten one.
 const STAMP_LIFE: Duration = Duration::from_secs(60);
@@ -124,7 +127,9 @@ struct LinkState {
     /// Indexed by [`ThrottledKind`].
     throttles: [Throttle; 3],
     probe: PingState,
-    /// When the gateway last refused a call for overload.
+    /// The level on the latest answer, if that had one, and when it came.
+    level: Option<(Level, Instant)>,
+    /// When the gateway last refused a call for overload, or said that it is busy.
     overloaded: Option<Instant>,
     driver: Option<Waker>,
 }
@@ -200,6 +205,7 @@ impl<'a> SendPermit<'a> {
     pub(crate) fn send(
         self,
         request: &CallRequest,
+        stage: Stage,
         timeout: Duration,
     ) -> Result<impl Future<Output = Result<GatewayAnswer, Error>> + use<'a>, Error> {
         let Self { shared, permit } = self;
@@ -209,6 +215,7 @@ impl<'a> SendPermit<'a> {
         }
         let kind = ThrottledKind::of(&request.call);
         kind.map_or(Ok(()), |kind| state.throttles[kind as usize].check())?;
+        let ticket = state.ticket(&request.call, stage)?;
         let tag = state.last_tag + 1;
         let delay = match request.call {
             _ if SESSION_REQUESTS - shared.permits.available_permits() < BATCH_THRESHOLD => {
@@ -219,7 +226,7 @@ impl<'a> SendPermit<'a> {
         };
         let is_sooner = state.outgoing.is_empty() || delay < state.batch_delay;
         state.outgoing.reserve(REQUEST_BYTES);
-        frames::put_request(tag, request, timeout, &mut state.outgoing)?;
+        frames::put_ticketed_request(tag, request, timeout, ticket, &mut state.outgoing)?;
         let (sender, answer) = oneshot::channel();
         state.last_tag = tag;
         state
@@ -237,6 +244,17 @@ impl<'a> SendPermit<'a> {
 }
 
 impl LinkState {
+    /// What to send with a call, or its refusal if the gateway's level sheds it.
+    fn ticket(&self, call: &Call, marked: Stage) -> Result<Ticket, Error> {
+        let stage = Stage::of(call, marked);
+        let Some((level, _)) = self.level.filter(|(_, heard)| heard.elapsed() < LEVEL_LIFE) else {
+            return Ok(Ticket { stage, draw: None });
+        };
+        let draw = rand::random_range(0..DRAWS);
+        level.admit(Priority::of_call(call, stage), draw)?;
+        Ok(Ticket { stage, draw: Some(draw) })
+    }
+
     fn is_overloaded(&self, at: Instant) -> bool {
         self.overloaded.is_some_and(|refused| at < refused + OVERLOADED_FOR)
     }
@@ -252,8 +270,10 @@ impl LinkShared {
         let request = lock(&self.state).unanswered.remove(&tag);
         let Some(UnansweredRequest { kind, timeout, caller }) = request else { return };
         self.permits.add_permits(1);
-        let answer = frames::read_answer(body);
+        let (answer, level) = (frames::read_answer(body), proto::decode_level(body));
         let mut state = lock(&self.state);
+        state.level = level.map(|level| (level, Instant::now()));
+        state.overloaded = state.level.map(|(_, heard)| heard).or(state.overloaded);
         kind.inspect(|kind| state.throttles[*kind as usize].on_answer(&answer, timeout));
         match &answer {
             Err(error) if error.code == Code::Overloaded => state.overloaded = Some(Instant::now()),

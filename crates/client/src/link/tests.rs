@@ -57,7 +57,14 @@ impl TestSession {
 
     async fn queue(&self, call: Call) {
         let request = CallRequest { call, bookmark: None, timeout: Duration::from_secs(1) };
-        drop(self.link.reserve().await.unwrap().send(&request, request.timeout).unwrap());
+        drop(
+            self.link
+                .reserve()
+                .await
+                .unwrap()
+                .send(&request, Stage::Unmarked, request.timeout)
+                .unwrap(),
+        );
     }
 
     /// Lets the driver run, and counts the requests that it has sent since the last call.

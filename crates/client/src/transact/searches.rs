@@ -50,8 +50,7 @@ impl Attempt {
         loop {
             let at = self.snapshot.map_or(first, At::Exactly);
             let call = Call::Search { search: wanted.search(), limit: most as u32 + 1, page, at };
-            let Reply::Search { position, entities, next_page, .. } =
-                self.client().call(call).await?.reply
+            let Reply::Search { position, entities, next_page, .. } = self.query(call).await?
             else {
                 return Err(wrong_reply());
             };

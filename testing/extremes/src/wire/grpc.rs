@@ -24,7 +24,8 @@ fn call(request: &CallRequest) -> Call {
 }
 
 fn session_message(requests: &[CallRequest]) -> v1::SessionRequest {
-    let tagged = |(tag, request)| v1::Request { tag, call: Some(call(request)) };
+    let tagged =
+        |(tag, request)| v1::Request { tag, call: Some(call(request)), ..Default::default() };
     v1::SessionRequest { requests: (1..).zip(requests).map(tagged).collect(), ping: false }
 }
 

@@ -88,7 +88,7 @@ fn session(formats: &mut impl FormatRegistry) {
     let request = CallRequest { call: Call::Verify { resume: None }, bookmark: None, timeout };
     frames::put_ping(&mut sent);
     frames::put_request(9, &request, timeout, &mut sent).unwrap();
-    frames::put_answer(9, &Err(Error::invalid("no")), &cluster(), &mut sent);
+    frames::put_answer(9, &Err(Error::invalid("no")), None, &cluster(), &mut sent);
     formats.sample(Format::Session, "ping, request and answer", &sent);
 }
 

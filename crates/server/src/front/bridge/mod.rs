@@ -15,7 +15,8 @@ use bytes::Bytes;
 use meridian_model::api::{
     Ack, Call, CallRequest, CallResponse, CallerAddress, Code, Error, PlainWrite,
 };
-use meridian_model::{Bookmark, Cluster, Position};
+use meridian_model::shedding::{CallFamily, DRAWS, Level, Priority, Stage, Ticket};
+use meridian_model::{Bookmark, Cluster, Key, Position};
 use tokio::sync::oneshot;
 
 use crate::front::auth::ConnectionAuth;
@@ -41,6 +42,15 @@ pub trait Service: Send + Sync + 'static {
 
     /// Called when the front end refuses a call, which then never becomes a job.
     fn refused(&self, _call: &Call, _code: Code) {}
+
+    /// What the gateway sheds of the calls that have this `holder`'s token, or that come without a token
+    /// in this `session`. `None` while it is not busy.
+    fn level(&self, _holder: Option<&Key>, _session: Option<u64>) -> Option<Level> {
+        None
+    }
+
+    /// Called when the front end sheds a call, which then never becomes a job.
+    fn on_shed(&self, _family: CallFamily) {}
 
     /// The answer to every new call and session, once the gateway is about to go.
     fn draining(&self) -> Option<Error> {
@@ -158,12 +168,44 @@ impl FrontEnd {
         self.offload.run(weight, render).await
     }
 
+    /// This caller's level, in this `session` or outside any.
+    pub(crate) fn level(&self, session: Option<u64>) -> Option<Level> {
+        self.service.level(self.token.as_ref().map(|token| token.holder()), session)
+    }
+
+    /// Refuses a call that this caller's level sheds. It is asked before the call is decoded.
+    pub(crate) fn check_level(
+        &self,
+        session: Option<u64>,
+        family: CallFamily,
+        ticket: Ticket,
+    ) -> Result<(), Error> {
+        let Some(level) = self.level(session) else { return Ok(()) };
+        let draw = ticket.draw.unwrap_or_else(|| rand::random_range(0..DRAWS));
+        let admitted = level.admit(Priority::of(family, ticket.stage), draw);
+        admitted.inspect_err(|_| self.service.on_shed(family))
+    }
+
     pub(crate) fn outbox(&self) -> Arc<SessionOutbox> {
         Arc::new(SessionOutbox::new(MemoryBudget::clone(&self.memory)))
     }
 
     /// `size` is what the request took on the wire.
-    pub(crate) fn submit(&self, mut request: CallRequest, size: usize, caller: ResponseTarget) {
+    pub(crate) fn submit(
+        &self,
+        mut request: CallRequest,
+        size: usize,
+        ticket: Ticket,
+        caller: ResponseTarget,
+    ) {
+        // Only decoding shows that a transaction has no reads, and so can be shed though it is unmarked.
+        let stage = Stage::of(&request.call, ticket.stage);
+        if stage != ticket.stage
+            && let Err(refusal) =
+                self.check_level(caller.session(), CallFamily::Transact, Ticket { stage, ..ticket })
+        {
+            return caller.answer(Err(refusal));
+        }
         let (admitted, calls) = match &request.call {
             // Each write is admitted separately, once the whole call has been charged for.
             call @ Call::Writes { writes, .. } => (
@@ -179,7 +221,8 @@ impl FrontEnd {
             Ok(charge) => charge,
             Err(refusal) => return self.refuse(&request.call, refusal, caller),
         };
-        let responder = Responder::new(&request.call, caller, self.token.clone(), Some(charge));
+        let mut responder = Responder::new(&request.call, caller, self.token.clone(), Some(charge));
+        responder.stage = stage;
         match request {
             CallRequest { call: Call::Writes { writes, ack }, bookmark, timeout } => {
                 self.submit_each(writes, (ack, bookmark, timeout), responder);
@@ -231,9 +274,18 @@ impl FrontEnd {
     }
 
     pub(crate) async fn call(&self, request: CallRequest, size: usize) -> ChargedResult {
+        self.call_with(request, size, Ticket::default()).await
+    }
+
+    pub(crate) async fn call_with(
+        &self,
+        request: CallRequest,
+        size: usize,
+        ticket: Ticket,
+    ) -> ChargedResult {
         let (sender, answer) = oneshot::channel();
         let caller = ResponseTarget::Unary(sender, Arc::clone(&self.memory), self.idle.clone());
-        self.submit(request, size, caller);
+        self.submit(request, size, ticket, caller);
         answer.await.unwrap_or_else(|_| Err(Error::new(Code::Unknown, "the call was lost")))
     }
 }

@@ -7,6 +7,7 @@ use std::sync::Arc;
 use meridian_api::has_effect;
 use meridian_model::Key;
 use meridian_model::api::{Call, CallResponse, Code, Error};
+use meridian_model::shedding::Stage;
 use tokio::sync::{mpsc, oneshot};
 
 use crate::front::auth::token::VerifiedToken;
@@ -29,6 +30,8 @@ pub(crate) type Answers = mpsc::UnboundedSender<(Responder, CallResult)>;
 pub struct Responder {
     caller: Option<ResponseTarget>,
     has_effect: bool,
+    /// Where in a transaction the call is.
+    pub stage: Stage,
     token: Option<Arc<VerifiedToken>>,
     /// `None` for one of many writes, whose whole call is charged instead.
     _charge: Option<CallCharge>,
@@ -47,6 +50,15 @@ pub(crate) enum ResponseTarget {
 }
 
 impl ResponseTarget {
+    /// The session that the call came in, if it came in one.
+    pub(crate) fn session(&self) -> Option<u64> {
+        match self {
+            Self::Session { outbox, .. } => Some(outbox.id()),
+            Self::OneOfMany(writes, _) => writes.responder().caller.as_ref()?.session(),
+            Self::Unary(..) => None,
+        }
+    }
+
     pub(crate) fn answer(self, answer: CallResult) {
         match self {
             // A caller that has hung up needs no answer.
@@ -66,7 +78,13 @@ impl Responder {
         token: Option<Arc<VerifiedToken>>,
         _charge: Option<CallCharge>,
     ) -> Self {
-        Self { caller: Some(caller), has_effect: has_effect(call), token, _charge }
+        Self {
+            caller: Some(caller),
+            has_effect: has_effect(call),
+            stage: Stage::Unmarked,
+            token,
+            _charge,
+        }
     }
 
     /// For one of the many writes of this call.
@@ -102,7 +120,7 @@ impl Responder {
     /// writes counts as a session.
     pub fn session(&self) -> Option<u64> {
         match self.caller.as_ref()? {
-            ResponseTarget::Session { outbox, .. } => Some(Arc::as_ptr(outbox).addr() as u64),
+            ResponseTarget::Session { outbox, .. } => Some(outbox.id()),
             ResponseTarget::OneOfMany(writes, _) => {
                 writes.responder().session().or(Some(Arc::as_ptr(writes).addr() as u64))
             }

@@ -23,7 +23,7 @@ use crate::front::wire::errors::{
     HttpError, error_text, json_response, late_body, short_body, why_cut_off,
 };
 use crate::front::wire::session::upgrade;
-use crate::front::wire::sse;
+use crate::front::wire::{shedding, sse};
 
 /// A body must arrive within this long.
 pub(crate) const BODY_TIMEOUT: Duration = Duration::from_secs(30);
@@ -82,23 +82,32 @@ fn gateway_list(cluster: &Cluster) -> Bytes {
     format!("{}\n", serde_json::json!({"regions": Vec::from_iter(regions)})).into()
 }
 
-/// Takes any content type, since `curl -d` calls every body a form.
-async fn call(
-    front: Arc<FrontEnd>,
+async fn call(front: Arc<FrontEnd>, endpoint: Endpoint, request: Request) -> Response {
+    let front = front.for_caller(request.extensions());
+    let mut response = answer(&front, endpoint, request).await.into_response();
+    shedding::tell(front.level(None), response.headers_mut());
+    response
+}
+
+/// Takes any content type, since `curl -d` calls every body a form. Even the body of a call that is shed
+/// is read, or its connection could not be used again.
+async fn answer(
+    front: &Arc<FrontEnd>,
     endpoint: Endpoint,
     request: Request,
 ) -> Result<Response, HttpError> {
-    let (front, body) = (front.for_caller(request.extensions()), request.into_body());
-    let body = tokio::time::timeout(BODY_TIMEOUT, receive(&front, body)).await;
+    let (ticket, body) = (shedding::ticket(request.headers()), request.into_body());
+    let body = tokio::time::timeout(BODY_TIMEOUT, receive(front, body)).await;
     let (body, charge) = body.map_err(|_| late_body())??;
-    let bytes = body.len();
+    let (bytes, ticket) = (body.len(), ticket?);
+    front.check_level(None, endpoint.family(), ticket)?;
     let (request, scan) =
         front.offload.run(bytes, move || (endpoint.parse_paged(&body), charge).0).await?;
     let write_body = move |response: &CallResponse, cluster: &Cluster, to: &mut dyn Write| {
         serde_json::to_writer(&mut *to, &json::ResponseBody(response, cluster, scan))?;
         to.write_all(b"\n")
     };
-    let answer = front.call(request, bytes).await?;
+    let answer = front.call_with(request, bytes, ticket).await?;
     let status = json::response_status(&answer.0);
     Ok(json_response(status, front.render(answer, write_body).await?))
 }

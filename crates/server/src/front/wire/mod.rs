@@ -8,5 +8,6 @@ pub(super) mod http;
 pub(super) mod offload;
 pub(super) mod region;
 pub(super) mod session;
+pub(super) mod shedding;
 pub(super) mod sse;
 pub(super) mod watch;

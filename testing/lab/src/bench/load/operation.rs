@@ -6,6 +6,7 @@ use std::time::{Duration, Instant};
 use meridian_client::PreparedRequest;
 use meridian_freight::{EntityKind, FreightEntity, Zipfian};
 use meridian_model::api::{Ack, At, Call, Code, PlainWrite, Reply};
+use meridian_model::shedding::Stage;
 use meridian_model::{Position, Selection, durations, limits};
 use rand::{RngExt, SeedableRng};
 use rand_pcg::Pcg64Mcg;
@@ -198,6 +199,12 @@ impl RunningOperation {
     /// Sends a call with the client's bookmark.
     pub(super) async fn call(&mut self, call: Call) -> Result<Reply, OperationFailure> {
         self.send(self.client.caller.prepare(call, self.deadline)).await
+    }
+
+    /// Makes the read with which a transaction begins.
+    pub(super) async fn begin(&mut self, read: Call) -> Result<Reply, OperationFailure> {
+        self.send(self.client.caller.prepare(read, self.deadline).in_transaction(Stage::First))
+            .await
     }
 
     async fn send(&mut self, mut request: PreparedRequest) -> Result<Reply, OperationFailure> {

@@ -207,7 +207,7 @@ impl RunningOperation {
             && self.work.attempts < PIPELINED_RUNS.into();
         let call = Call::read(wanted.selections().collect(), At::Recent, is_pipelined);
         let (position, entities, mut pending) =
-            self.call(call).await?.into_read().ok_or(WRONG_REPLY)?;
+            self.begin(call).await?.into_read().ok_or(WRONG_REPLY)?;
         pending.retain(|(it, _)| {
             wanted
                 .selections()

@@ -21,6 +21,7 @@ use futures_util::stream::BoxStream;
 use futures_util::{FutureExt, Stream, StreamExt, stream};
 use meridian_api::proto::{self, SERVICE_NAME, UnaryMethod, status_from_error};
 use meridian_model::api::{CallResponse, Error};
+use meridian_model::shedding::{Level, Ticket};
 use meridian_model::{Cluster, limits};
 use tokio::sync::OwnedSemaphorePermit;
 use tonic::Status;
@@ -33,7 +34,7 @@ use crate::front::bridge::responder::ChargedResult;
 use crate::front::net::pacing::PacedReader;
 use crate::front::wire::errors::CallResult;
 use crate::front::wire::session::ServerSession;
-use crate::front::wire::watch;
+use crate::front::wire::{shedding, watch};
 
 /// What a session is charged for its buffers, unless it is one of its connection's first.
 const SESSION_BYTES: usize = 15 << 10;
@@ -54,27 +55,36 @@ async fn serve(
     let front = front.for_caller(request.extensions());
     let encoding = request.headers().get("grpc-encoding");
     let is_readable = encoding.is_none_or(|it| it == "identity" || it == "gzip");
+    let ticket = shedding::ticket(request.headers());
     let (time, body) = (deadline::time_to_answer(request.headers()), request.into_body());
     let response = match (method.as_str(), UnaryMethod::named(&method)) {
         _ if !is_readable => Err(bodies::unknown_encoding()),
-        (_, Some(method)) => unary(front, method, body, time).await,
-        ("Watch", _) => watch(front, &connection, body, time).await,
-        ("Session", _) => session(front, connection, body),
+        (_, Some(method)) => unary(&front, method, ticket, body, time).await,
+        ("Watch", _) => watch(Arc::clone(&front), &connection, body, time).await,
+        ("Session", _) => session(Arc::clone(&front), connection, body),
         _ => Err(Status::unimplemented("there is no such method")),
     };
-    response.unwrap_or_else(Status::into_http)
+    let mut response = response.unwrap_or_else(Status::into_http);
+    shedding::tell(front.level(None), response.headers_mut());
+    response
 }
 
 async fn unary(
-    front: Arc<FrontEnd>,
+    front: &Arc<FrontEnd>,
     method: UnaryMethod,
+    ticket: Result<Ticket, Error>,
     body: Body,
     time: Duration,
 ) -> Result<Response, Status> {
-    let (mut request, bytes) =
-        only_message(&front, body, |it| Ok((method.decode(it)?, it.len()))).await?;
+    let decode = |message: &[u8]| {
+        let ticket = ticket?;
+        front.check_level(None, method.family(), ticket)?;
+        Ok((method.decode(message)?, message.len(), ticket))
+    };
+    let (mut request, bytes, ticket) = only_message(front, body, decode).await?;
     request.timeout = request.timeout.min(time);
-    let message = encode(&front, front.call(request, bytes).await, proto::encode_unary).await?;
+    let message =
+        encode(front, front.call_with(request, bytes, ticket).await, proto::encode_unary).await?;
     Ok(bodies::response(stream::iter([Ok(message)])))
 }
 
@@ -110,9 +120,10 @@ fn session(
         token_expiry: Arc::clone(&front).expiry().boxed(),
     };
     Ok(bodies::response(batches.zip(stream::repeat(front)).then(async |(batch, front)| {
-        let ResponseBatch { answers, pong, charges } = batch?;
-        let write =
-            move |cluster: &_, out: &mut _| proto::encode_session(&answers, pong, cluster, out);
+        let ResponseBatch { answers, pong, level, charges } = batch?;
+        let write = move |cluster: &_, out: &mut _| {
+            proto::encode_session(&answers, pong, level, cluster, out)
+        };
         Ok(bodies::response_message(&front, charges, write).await)
     })))
 }
@@ -141,6 +152,7 @@ async fn encode(
 struct ResponseBatch {
     answers: Vec<(u64, CallResult)>,
     pong: bool,
+    level: Option<Level>,
     charges: Vec<ResponseCharge>,
 }
 
@@ -199,8 +211,10 @@ impl GrpcSession {
             while session.has_room()
                 && let Some((tag, request)) = waiting.requests.next()
             {
-                let decoded = refusal.clone().map_or_else(|| proto::decode_request(&request), Err);
-                session.start(tag, request.len(), decoded);
+                match &refusal {
+                    Some(refusal) => session.refuse(tag, refusal.clone()),
+                    None => session.start(tag, &request),
+                }
             }
             if waiting.requests.len() > 0 {
                 if waiting.bytes > FREE_BYTES && waiting.charge.is_none() {
@@ -226,7 +240,12 @@ impl Stream for GrpcSession {
         let (pong, charges) =
             self.session.take(context.waker(), |tag, it, _| answers.push((tag, it)));
         if pong || !answers.is_empty() {
-            Poll::Ready(Some(Ok(ResponseBatch { answers, pong, charges })))
+            Poll::Ready(Some(Ok(ResponseBatch {
+                answers,
+                pong,
+                level: self.session.level(),
+                charges,
+            })))
         } else if !self.session.is_idle() {
             Poll::Pending
         } else if self.incoming.is_none() {

@@ -15,8 +15,9 @@ use std::sync::Arc;
 use std::task::Waker;
 use std::time::{Duration, Instant};
 
-use meridian_api::proto::SESSION_REQUESTS;
-use meridian_model::api::{Call, CallRequest, Code, Error};
+use meridian_api::proto::{self, SESSION_REQUESTS};
+use meridian_model::api::{Call, Code, Error};
+use meridian_model::shedding::Level;
 
 use crate::front::bridge::memory::ResponseCharge;
 use crate::front::bridge::responder::{Answers, ResponseTarget};
@@ -87,19 +88,34 @@ impl ServerSession {
         })
     }
 
-    pub(crate) fn start(&mut self, tag: u64, bytes: usize, request: Result<CallRequest, Error>) {
+    /// What goes with each answer that is sent now.
+    pub(crate) fn level(&self) -> Option<Level> {
+        self.front.level(Some(self.outbox.id()))
+    }
+
+    pub(crate) fn refuse(&mut self, tag: u64, refusal: Error) {
         self.unanswered += 1;
-        match request {
-            Ok(request) => {
+        self.outbox.push(tag, Err(refusal));
+    }
+
+    /// Starts the call in an encoded `Request`, unless it is shed.
+    pub(crate) fn start(&mut self, tag: u64, encoded: &[u8]) {
+        let decoded = proto::peek_request(encoded).and_then(|(family, ticket)| {
+            self.front.check_level(Some(self.outbox.id()), family, ticket)?;
+            Ok((proto::decode_request(encoded)?, ticket))
+        });
+        match decoded {
+            Ok((request, ticket)) => {
+                self.unanswered += 1;
                 self.calls_since_transaction = match request.call {
                     Call::Transact { .. } => 0,
                     _ => self.calls_since_transaction.saturating_add(1),
                 };
                 let thread = self.thread.clone().filter(|_| !self.runs_transactions());
                 let caller = ResponseTarget::Session { outbox: self.outbox.clone(), tag, thread };
-                self.front.submit(request, bytes, caller);
+                self.front.submit(request, encoded.len(), ticket, caller);
             }
-            Err(error) => self.outbox.push(tag, Err(error)),
+            Err(error) => self.refuse(tag, error),
         }
     }
 

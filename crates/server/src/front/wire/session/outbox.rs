@@ -56,6 +56,11 @@ struct OutboxState {
 }
 
 impl SessionOutbox {
+    /// Identifies its session among those that are open.
+    pub(crate) fn id(&self) -> u64 {
+        std::ptr::from_ref(self).addr() as u64
+    }
+
     pub(crate) fn new(memory: MemoryBudget) -> Self {
         Self { state: Mutex::default(), is_overdrawn: false.into(), memory }
     }

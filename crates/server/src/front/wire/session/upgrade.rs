@@ -191,7 +191,7 @@ impl UpgradedConnection {
     }
 
     fn take_answers(&mut self, context: &Context<'_>) {
-        let (mut large, mut bytes) = (Vec::new(), 0);
+        let (mut large, mut bytes, level) = (Vec::new(), 0, self.session.level());
         let (pong, charges) = self.session.take(context.waker(), |tag, answer, weight| {
             if weight >= OFFLOAD_BYTES {
                 bytes += weight;
@@ -201,7 +201,7 @@ impl UpgradedConnection {
                 self.unsent = SPARE_BUFFER.take();
                 self.unsent.reserve_exact(ANSWER_BYTES);
             }
-            frames::put_answer(tag, &answer, &self.cluster, &mut self.unsent);
+            frames::put_answer(tag, &answer, level, &self.cluster, &mut self.unsent);
         });
         if pong {
             frames::put_ping(&mut self.unsent);
@@ -214,7 +214,7 @@ impl UpgradedConnection {
         let encode = move || {
             let mut message = Vec::new();
             for (tag, answer) in large {
-                frames::put_answer(tag, &answer, &cluster, &mut message);
+                frames::put_answer(tag, &answer, level, &cluster, &mut message);
             }
             (message, charges)
         };
@@ -266,13 +266,13 @@ impl UpgradedConnection {
             match tag {
                 PING => session.ping(),
                 _ if !session.has_room() => return false,
-                _ if let Some(refusal) = &refusal => session.start(tag, 0, Err(refusal.clone())),
+                _ if let Some(refusal) = &refusal => session.refuse(tag, refusal.clone()),
                 _ if body.len() >= cost::HEAVY && !std::mem::take(&mut has_yielded) => {
                     *yielding =
                         Some(session.front.offload.clone().yield_to_others(body.len()).boxed());
                     return false;
                 }
-                _ => session.start(tag, body.len(), frames::read_request(body)),
+                _ => session.start(tag, body),
             }
             true
         })?;
@@ -281,7 +281,7 @@ impl UpgradedConnection {
                 Ok(charge) => self.charge = Some(charge),
                 Err(refusal) => match deframer.discard().expect("it holds more than a header") {
                     PING => session.ping(),
-                    tag => session.start(tag, 0, Err(refusal)),
+                    tag => session.refuse(tag, refusal),
                 },
             }
         }
