@@ -12,8 +12,8 @@ use tokio::net::TcpListener;
 use tokio::task::JoinSet;
 
 use crate::admin::Admin;
-use crate::executors::{acceptors, bulk_threads, handshakes};
-use crate::front::{self, Authenticator, BulkThreads, FrontEnd, GatewayJob, Service};
+use crate::executors::{acceptors, handshakes};
+use crate::front::{self, Authenticator, FrontEnd, GatewayJob, Service};
 use crate::inbox::{Inbox, InboxItem};
 use crate::metrics::CallMetrics;
 use crate::node::stop;
@@ -53,12 +53,11 @@ impl ClientPort {
                 gateway: Arc::clone(&layout.inboxes[&gateway]),
                 transport: Arc::clone(&admin.transport),
                 calls: admin.metrics.calls.clone(),
-                bulk: bulk_threads(cluster, index, self.cores)?,
                 is_draining: Arc::clone(&admin.is_draining),
             };
-            anyhow::Ok(FrontEnd::new(Arc::clone(cluster), service, queues.calls))
+            FrontEnd::new(Arc::clone(cluster), service, queues.calls)
         };
-        let front = gateway.map(front_end).transpose()?;
+        let front = gateway.map(front_end);
         admin.front.store(front.clone());
         let api = front.map(|front| front::routes(front).merge(self.console.clone()));
         let api = api.unwrap_or_else(|| front::refusals(stop::refusal("this node has no gateway")));
@@ -97,7 +96,6 @@ struct GatewayHandle {
     gateway: Arc<Inbox>,
     transport: Arc<Transport>,
     calls: CallMetrics,
-    bulk: Option<BulkThreads>,
     is_draining: Arc<AtomicBool>,
 }
 
@@ -118,10 +116,6 @@ impl Service for GatewayHandle {
 
     fn draining(&self) -> Option<Error> {
         self.is_draining.load(Ordering::Relaxed).then(|| stop::refusal("this node is stopping"))
-    }
-
-    fn bulk_threads(&self) -> Option<&BulkThreads> {
-        self.bulk.as_ref()
     }
 
     fn latest_configuration(&self) -> Option<Arc<Cluster>> {

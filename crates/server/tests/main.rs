@@ -8,4 +8,3 @@ mod http;
 mod import;
 mod old_reads;
 mod shedding;
-mod threads;

@@ -1,14 +1,15 @@
 //! Which thread runs which role.
 //!
-//! Each role is pinned to one **executor**: a thread that also reads and writes the connections
-//! that carry the role's messages. So a message wakes at most one thread, and neither bulk work nor
-//! clients ever queue ahead of a hub. The assignment follows from the configuration alone, so a
-//! sender knows which of its messages can share a connection.
-//!
-//! A node has few executors, since a few busy threads cost less than many that are mostly asleep:
-//! the roles of one executor share its wake-ups and its packets.
+//! An **executor** is a thread that runs roles, and reads and writes the connections that carry
+//! their messages. A hub has one to itself, so that neither bulk work nor clients queue ahead of it.
+//! A node's other roles share one while their work is light, since a few busy threads cost less than
+//! many that are mostly asleep. The [`balancer`] gives them more as their load grows, up to the
+//! node's cores.
 
+pub(crate) mod balancer;
 pub(crate) mod coalescer;
+pub(crate) mod placement;
+pub(crate) mod usage;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::io;
@@ -17,23 +18,18 @@ use std::time::Duration;
 
 use meridian_model::{Cluster, Peer, StoreKind};
 use meridian_storage::failure::{halt, spawn_thread};
-use rustix::time::{ClockId, clock_gettime};
 use serde::{Deserialize, Serialize};
 use tokio::runtime::{Builder, Handle, Runtime};
 
 use self::coalescer::WakeCoalescer;
-use crate::front::BulkThreads;
 use crate::lock;
 
-/// The rounds of [`WakeCoalescer`]. A transaction waits half a round on average at each busy
-/// executor that it crosses: four times at a front end, once at a key-value store, and never at a
-/// stripe.
-const FRONT_ROUND: Duration = Duration::from_micros(500);
-const KV_ROUND: Duration = Duration::from_millis(1);
-const STRIPE_ROUND: Duration = Duration::from_micros(1_500);
-/// No transaction crosses a bulk thread. A plain write does, but waits longer for the beat anyway.
-const BULK_ROUND: Duration = Duration::from_millis(2);
-/// The gateway's own thread saturates before this many helper threads do its socket IO.
+/// The rounds of [`WakeCoalescer`]. A transaction waits half a round on average each time that it
+/// crosses a busy executor: four times at its gateway, and once at a key-value store.
+const ROUND: Duration = Duration::from_millis(1);
+/// The round of a node that has only one core for a hub and its other roles.
+const ROUND_BESIDE_A_HUB: Duration = Duration::from_micros(500);
+/// The gateway's own thread saturates before this many helper threads serve its HTTP and gRPC.
 const MOST_HELPERS: usize = 8;
 /// With more helpers than this, they accept the connections, which takes HTTP and gRPC off the
 /// gateway's thread. With fewer, the extra wake-ups would cost more than that saves.
@@ -41,11 +37,12 @@ const FEW_HELPERS: usize = 2;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub(crate) enum Executor {
-    /// Client connections. The first also runs the gateway; and on a single core, every role except
+    /// HTTP and gRPC. The first also runs a busy gateway; and on a single core, every role except
     /// a hub that has the node to itself.
     Front(usize),
     Hub,
-    /// The first also runs the archives and streams, which only dispatch jobs there.
+    /// The first also runs the archives and streams, which only dispatch jobs there. It is the
+    /// thread that a worker's roles share, if the worker has it; and otherwise `Kv(0)` is.
     Stripes(usize),
     /// Key-value stores. The first also runs the indexes; and on two cores with many kinds of role,
     /// everything that [`Self::Stripes`] would.
@@ -62,17 +59,8 @@ impl Executor {
     /// The thread that started the node.
     pub(crate) const MAIN: Self = Self::Front(0);
 
-    /// The executor of every role in the cluster.
-    pub(crate) fn plan(cluster: &Cluster) -> BTreeMap<Peer, Self> {
-        let mut executors = BTreeMap::new();
-        for (host, node) in cluster.nodes().iter().enumerate() {
-            let cores = node.cores.map_or(usize::MAX, usize::from);
-            executors.extend(Self::assign(&Vec::from_iter(cluster.hosted_by(host)), cores));
-        }
-        executors
-    }
-
-    /// Assigns the roles of one node. Each kind of work gets an equal share of its cores.
+    /// Assigns the roles of one node at full load. Each kind of work gets an equal share of its
+    /// cores.
     fn assign(roles: &[Peer], cores: usize) -> impl Iterator<Item = (Peer, Self)> {
         let kinds = kinds_of_work(roles);
         let (mut stripes, mut kvs) = (0, 0);
@@ -96,16 +84,13 @@ impl Executor {
         })
     }
 
-    pub(crate) fn runtime(self) -> io::Result<Runtime> {
-        let round = match self {
-            Self::Front(_) => FRONT_ROUND,
+    pub(crate) fn runtime(self, round: Duration) -> io::Result<Runtime> {
+        match self {
             // No coalescing: a transaction crosses it seven times, and blocks and folds already
             // batch its work.
-            Self::Hub => return Builder::new_current_thread().enable_all().build(),
-            Self::Stripes(_) => STRIPE_ROUND,
-            Self::Kv(_) => KV_ROUND,
-        };
-        WakeCoalescer::new(round).runtime()
+            Self::Hub => Builder::new_current_thread().enable_all().build(),
+            _ => WakeCoalescer::new(round).runtime(),
+        }
     }
 
     pub(crate) fn name(self) -> String {
@@ -116,6 +101,12 @@ impl Executor {
             Self::Kv(number) => format!("kv-{number}"),
         }
     }
+}
+
+/// The round in which a node's executors work.
+pub(crate) fn round(cluster: &Cluster, host: usize) -> Duration {
+    let has_hub = cluster.hosted_by(host).any(|it| matches!(it, Peer::Hub { .. }));
+    if has_hub && cluster.nodes()[host].cores == Some(1) { ROUND_BESIDE_A_HUB } else { ROUND }
 }
 
 /// Whether this is a hub whose share of its node is more than one core.
@@ -139,20 +130,23 @@ fn kinds_of_work(roles: &[Peer]) -> usize {
 }
 
 /// The threads of one node. Each starts when it is first needed, and lasts as long as the process.
-pub(crate) struct Executors(Mutex<BTreeMap<Executor, Handle>>);
+pub(crate) struct Executors {
+    started: Mutex<BTreeMap<Executor, Handle>>,
+    round: Duration,
+}
 
 impl Executors {
     /// Call it on the main executor's runtime.
-    pub(crate) fn start() -> Self {
-        Self(BTreeMap::from([(Executor::MAIN, Handle::current())]).into())
+    pub(crate) fn start(round: Duration) -> Self {
+        Self { started: BTreeMap::from([(Executor::MAIN, Handle::current())]).into(), round }
     }
 
     pub(crate) fn runtime(&self, executor: Executor) -> Handle {
-        let start = || match executor.runtime() {
+        let start = || match executor.runtime(self.round) {
             Ok(runtime) => drive(&executor.name(), runtime),
             Err(error) => halt(format!("cannot start the thread {}: {error}", executor.name())),
         };
-        lock(&self.0).entry(executor).or_insert_with(start).clone()
+        lock(&self.started).entry(executor).or_insert_with(start).clone()
     }
 }
 
@@ -164,20 +158,9 @@ pub(crate) fn acceptors(cluster: &Cluster, host: usize, cores: usize) -> Vec<Exe
     }
 }
 
-/// How many threads may do a gateway's socket IO beside these roles.
+/// How many threads may serve a gateway's HTTP and gRPC beside these roles.
 fn helpers(roles: &[Peer], cores: usize) -> usize {
     cores.div_ceil(kinds_of_work(roles)).min(cores / 2).min(MOST_HELPERS)
-}
-
-/// Starts a gateway's bulk threads. A node with one core has none.
-pub(crate) fn bulk_threads(
-    cluster: &Cluster,
-    host: usize,
-    cores: usize,
-) -> io::Result<Option<BulkThreads>> {
-    let start = |nth| Ok(drive(&format!("bulk-{nth}"), WakeCoalescer::new(BULK_ROUND).runtime()?));
-    let threads = (0..helpers(&Vec::from_iter(cluster.hosted_by(host)), cores)).map(start);
-    Ok(BulkThreads::new(threads.collect::<io::Result<Vec<_>>>()?))
 }
 
 /// Runs a runtime on a new thread, until the process exits.
@@ -185,18 +168,6 @@ fn drive(name: &str, runtime: Runtime) -> Handle {
     let handle = runtime.handle().clone();
     spawn_thread(name, move || runtime.block_on(std::future::pending()));
     handle
-}
-
-/// The CPU time that this thread has used.
-pub(crate) fn cpu_time() -> Duration {
-    Duration::try_from(clock_gettime(ClockId::ThreadCPUTime)).unwrap_or_default()
-}
-
-/// How long this thread has run or waited for a core. Only Linux counts the waits.
-pub(crate) fn busy_time() -> Duration {
-    let counters = std::fs::read_to_string("/proc/thread-self/schedstat").unwrap_or_default();
-    let waited = counters.split(' ').nth(1).and_then(|nanoseconds| nanoseconds.parse().ok());
-    cpu_time() + Duration::from_nanos(waited.unwrap_or(0))
 }
 
 /// Starts a thread for one port's TLS handshakes, even on a single core. The kernel then shares the

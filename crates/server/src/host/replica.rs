@@ -14,7 +14,8 @@ use super::certifier::CertifierThread;
 use super::loader::HostedReader;
 use super::role::{HostedRole, RoleHost};
 use super::scrub::Scrubber;
-use crate::executors::{busy_time, has_certifier_thread};
+use crate::executors::has_certifier_thread;
+use crate::executors::usage::BusyTime;
 use crate::folder::has_peers;
 use crate::inbox::InboxItem;
 
@@ -25,6 +26,7 @@ pub(super) struct HostedReplica {
     certifier: Option<CertifierThread>,
     host: Arc<RoleHost>,
     next_budget: Instant,
+    busy: BusyTime,
 }
 
 impl HostedRole for HostedReplica {
@@ -63,6 +65,7 @@ impl HostedRole for HostedReplica {
                     certifier,
                     host: Arc::clone(host),
                     next_budget: now,
+                    busy: BusyTime::default(),
                 })
             }
             // The log's threads must have closed the folder before it is set aside.
@@ -92,7 +95,7 @@ impl HostedRole for HostedReplica {
     fn catch_up(&mut self, now: Instant) {
         if now >= self.next_budget {
             self.next_budget = now + HEARTBEAT;
-            self.role.note_busy(now, busy_time());
+            self.role.note_busy(now, self.busy.total());
             self.role.set_budget(self.host.log_pool.budget(self.host.me, self.role.log_bytes()));
         }
     }

@@ -25,7 +25,7 @@ use tokio::sync::Mutex;
 
 use super::role::{HostedRole, RoleHost};
 use super::scrub::Scrubber;
-use crate::executors::cpu_time;
+use crate::executors::usage::cpu_time;
 use crate::folder::discarding::{LANDING, SPOOL};
 use crate::folder::disputes::note_dispute;
 use crate::inbox::InboxItem;

@@ -9,7 +9,7 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicU32, Ordering::Relaxed};
 use std::time::{Duration, Instant};
 
-use crate::executors::cpu_time;
+use crate::executors::usage::cpu_time;
 
 /// A thread sleeps about this often.
 const SLICE: Duration = Duration::from_millis(5);

@@ -8,6 +8,7 @@ use meridian_model::{Cluster, Peer};
 
 use super::date::HeardDates;
 use crate::executors::Executor;
+use crate::executors::placement::Placement;
 use crate::folder::stamps::RoleOwner;
 use crate::inbox::{Inbox, Inboxes};
 
@@ -17,12 +18,11 @@ pub(crate) struct NodeLayout {
     pub(crate) inboxes: Inboxes,
     pub(super) dates: HeardDates,
     /// Every role that runs, with its node. Each message is looked up here.
-    places: HashMap<Peer, (usize, Executor)>,
+    places: HashMap<Peer, Placement>,
 }
 
 impl NodeLayout {
-    /// A role that ran here `before` keeps its inbox and its thread. Other nodes may take it to be
-    /// on another thread, which costs only a wake-up. A shard's number that a lost branch of the log
+    /// A role that ran here `before` keeps its inbox. A shard's number that a lost branch of the log
     /// gave to another set is a new role.
     pub(crate) fn new(
         cluster: Arc<Cluster>,
@@ -30,30 +30,40 @@ impl NodeLayout {
         inbox_bytes: usize,
         before: Option<&Self>,
     ) -> Self {
-        let locate = |(peer, executor)| Some((peer, (cluster.host(peer)?, executor)));
-        let mut places =
-            HashMap::from_iter(Executor::plan(&cluster).into_iter().filter_map(locate));
+        let places = HashMap::from_iter(Placement::of_all(&cluster));
+        for (peer, place) in &places {
+            let earlier = before.and_then(|it| it.placement(*peer));
+            place.set_apart(earlier.is_some_and(Placement::is_apart));
+        }
         let mut inboxes = Inboxes::new();
         for role in cluster.hosted_by(me) {
             let before = before
                 .filter(|it| RoleOwner::of(&it.cluster, role) == RoleOwner::of(&cluster, role));
-            let kept = before.and_then(|it| it.inboxes.get(&role).zip(it.locate(role)));
-            places.extend(kept.map(|(_, place)| (role, place)));
-            let inbox = kept.map_or_else(|| Inbox::new(inbox_bytes).into(), |it| Arc::clone(it.0));
+            let kept = before.and_then(|it| it.inboxes.get(&role));
+            let inbox = kept.map_or_else(|| Inbox::new(inbox_bytes).into(), Arc::clone);
             inboxes.insert(role, inbox);
         }
         Self { dates: HeardDates::new(cluster.nodes().len()), cluster, inboxes, places }
     }
 
-    /// The node and the executor of a role, if the role runs anywhere.
-    pub(crate) fn locate(&self, peer: Peer) -> Option<(usize, Executor)> {
-        self.places.get(&peer).copied()
+    /// `None` unless the role runs somewhere.
+    pub(crate) fn placement(&self, peer: Peer) -> Option<&Placement> {
+        self.places.get(&peer)
     }
 
-    /// The main one carries the node's own messages, whatever its roles.
+    pub(crate) fn local_placements(&self) -> impl Iterator<Item = &Placement> {
+        self.inboxes.keys().filter_map(|role| self.placement(*role))
+    }
+
+    /// The node of a role, and the executor there that carries its messages.
+    pub(super) fn locate(&self, peer: Peer) -> Option<(usize, Executor)> {
+        self.placement(peer).map(|it| (it.host, it.link_end()))
+    }
+
+    /// All that a node may use. The main one carries the node's own messages, whatever its roles.
     pub(super) fn executors(&self, node: usize) -> BTreeSet<Executor> {
-        let of_roles = self.cluster.hosted_by(node).filter_map(|role| Some(self.locate(role)?.1));
-        of_roles.chain([Executor::MAIN]).collect()
+        let places = self.cluster.hosted_by(node).filter_map(|role| self.placement(role));
+        places.flat_map(Placement::executors).chain([Executor::MAIN]).collect()
     }
 
     /// How many connections `host` may have open to `me`: one for each link, and as many again

@@ -682,3 +682,33 @@ async fn a_token_expires_by_the_date_of_most_nodes_though_this_one_is_behind() {
         assert_eq!(ours.confirm(&token).is_ok(), ahead.len() == 1, "with {} ahead", ahead.len());
     }
 }
+
+/// The nodes name no number of cores, so every role has a thread of its own to move to.
+#[tokio::test]
+async fn a_workers_roles_share_one_link_and_one_that_moves_is_answered_on_its_own_thread() {
+    let listeners = [bind().await, bind().await];
+    let cluster = cluster(|file| {
+        file.nodes.iter_mut().zip(&listeners).for_each(|(node, it)| node.peer = it.1.clone());
+    });
+    let [a, b] = [0, 1].map(|index| host(&cluster, index, None));
+    for (node, (listener, _)) in [&a, &b].into_iter().zip(listeners) {
+        tokio::spawn(Arc::clone(node).listen(listener, Handle::current()));
+    }
+    let workers = |node| cluster.hosted_by(node).filter(|it| !matches!(it, Peer::Hub { .. }));
+    for (from, to) in workers(0).flat_map(|from| workers(1).map(move |to| (from, to))) {
+        a.send(from, to, Message::Subscribe(Default::default()));
+        next_for(to, &b).await;
+    }
+    assert_eq!(a.links().len(), 1);
+
+    let (gateway, peer) =
+        (Peer::Gateway { region: Region(0), number: 0 }, workers(1).next().unwrap());
+    for (is_apart, thread) in [(true, Executor::MAIN), (false, Executor::Stripes(0))] {
+        a.local.layout.load().placement(gateway).unwrap().set_apart(is_apart);
+        a.send(gateway, peer, Message::Subscribe(Default::default()));
+        next_for(peer, &b).await;
+        assert_eq!(b.local.layout.load().locate(gateway), Some((0, thread)));
+        b.send(peer, gateway, Message::Subscribe(Default::default()));
+        next_for(gateway, &a).await;
+    }
+}

@@ -28,7 +28,6 @@ use crate::front::net::idle::IdleState;
 use crate::front::wire::errors::overloaded;
 use crate::front::wire::offload::Offload;
 use crate::front::wire::region::{NoRegionNamed, require_stamp};
-use crate::front::wire::session::bulk::BulkThreads;
 use crate::front::wire::session::outbox::{self, SessionOutbox};
 
 /// Room for most answers as text, so that their buffer is allocated once.
@@ -54,11 +53,6 @@ pub trait Service: Send + Sync + 'static {
 
     /// The answer to every new call and session, once the gateway is about to go.
     fn draining(&self) -> Option<Error> {
-        None
-    }
-
-    /// Without bulk threads, every session stays on the thread that accepted it.
-    fn bulk_threads(&self) -> Option<&BulkThreads> {
         None
     }
 

@@ -8,7 +8,7 @@ use meridian_api::has_effect;
 use meridian_model::Key;
 use meridian_model::api::{Call, CallResponse, Code, Error};
 use meridian_model::shedding::Stage;
-use tokio::sync::{mpsc, oneshot};
+use tokio::sync::oneshot;
 
 use crate::front::auth::token::VerifiedToken;
 use crate::front::bridge::memory::{CallCharge, MemoryBudget, ResponseCharge};
@@ -22,9 +22,6 @@ pub(crate) const CALL_BYTES: usize = 2 << 10;
 
 /// An answer, with the charge that must be held until it has been sent.
 pub(crate) type ChargedResult = Result<(CallResponse, Option<ResponseCharge>), Error>;
-
-/// Takes answers to a bulk thread, to be sent from there. A batch of them wakes it once.
-pub(crate) type Answers = mpsc::UnboundedSender<(Responder, CallResult)>;
 
 /// Answers one call.
 pub struct Responder {
@@ -42,8 +39,6 @@ pub(crate) enum ResponseTarget {
     Session {
         outbox: Arc<SessionOutbox>,
         tag: u64,
-        /// Set if the session is on a bulk thread.
-        thread: Option<Answers>,
     },
     /// The write or run that begins at this index, of many writes in one call.
     OneOfMany(Arc<MultiWrite>, usize),
@@ -65,7 +60,7 @@ impl ResponseTarget {
             Self::Unary(sender, memory, _) => {
                 drop(sender.send(answer.and_then(|it| charge_for(&memory, it))))
             }
-            Self::Session { outbox, tag, .. } => outbox.push(tag, answer),
+            Self::Session { outbox, tag } => outbox.push(tag, answer),
             Self::OneOfMany(writes, index) => writes.answer(index, answer),
         }
     }
@@ -144,14 +139,7 @@ impl Responder {
 
     /// Never blocks, and leaves the encoding to the connection's task.
     pub fn send(mut self, answer: Result<CallResponse, Error>) {
-        // The call's charge covers a small answer while it waits. A larger one must be charged for
-        // now.
-        if let Some(ResponseTarget::Session { thread, .. }) = &mut self.caller
-            && let Some(thread) = thread.take()
-            && answer.as_ref().map_or(0, |it| outbox::weight(&it.reply)) <= CALL_BYTES
-        {
-            drop(thread.send((self, answer)));
-        } else if let Some(caller) = self.caller.take() {
+        if let Some(caller) = self.caller.take() {
             caller.answer(match &self.token {
                 Some(token) => answer.and_then(|response| token.release(response)),
                 None => answer,

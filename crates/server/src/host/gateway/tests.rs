@@ -22,6 +22,7 @@ fn hosted_gateway(cluster: &Arc<Cluster>) -> HostedGateway {
         callers: UnorderedMap::default(),
         calls: 0,
         check_at: now,
+        busy: BusyTime::default(),
         keyring: None,
         confirmed_in: None,
         clock: NodeClock::start(cluster, EAST),

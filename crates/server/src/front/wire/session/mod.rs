@@ -7,7 +7,6 @@
 //! came, it would serve only callers who had given up. So a session that is being refused for overload,
 //! and whose reader is behind, refuses its requests undecoded until it has caught up.
 
-pub(crate) mod bulk;
 pub(crate) mod outbox;
 pub(crate) mod upgrade;
 
@@ -16,11 +15,11 @@ use std::task::Waker;
 use std::time::{Duration, Instant};
 
 use meridian_api::proto::{self, SESSION_REQUESTS};
-use meridian_model::api::{Call, Code, Error};
+use meridian_model::api::{Code, Error};
 use meridian_model::shedding::Level;
 
 use crate::front::bridge::memory::ResponseCharge;
-use crate::front::bridge::responder::{Answers, ResponseTarget};
+use crate::front::bridge::responder::ResponseTarget;
 use crate::front::bridge::{ClientPing, FrontEnd, GatewayJob};
 use crate::front::net::pacing::PacedReader;
 use crate::front::wire::errors::{CallResult, overloaded};
@@ -28,22 +27,17 @@ use crate::front::wire::session::outbox::SessionOutbox;
 
 /// Answers are gathered for one write until they have about this much.
 const MESSAGE_BYTES: usize = 64 << 10;
-/// A session counts as running transactions if one was among this many of its latest calls.
-const RECENT_CALLS: u8 = 64;
 /// A session counts as overloaded for this long after such a refusal, whose hint it repeats up to a limit.
 const OVERLOADED_FOR: Duration = Duration::from_secs(1);
 const LONGEST_HINT: Duration = Duration::from_secs(10);
 
 pub(crate) struct ServerSession {
     pub front: Arc<FrontEnd>,
-    /// Set while the session is on a bulk thread.
-    pub thread: Option<Answers>,
     unanswered: usize,
     /// A ping is at the gateway. Its answer also serves any pings that arrive meanwhile.
     pinged: bool,
     /// Only a client that has ever sent a ping expects pongs.
     pub expects_pongs: bool,
-    calls_since_transaction: u8,
     /// When a call was last refused for overload, and its hint.
     refused: Option<(Instant, Duration)>,
     outbox: Arc<SessionOutbox>,
@@ -51,18 +45,8 @@ pub(crate) struct ServerSession {
 
 impl ServerSession {
     pub(crate) fn new(front: Arc<FrontEnd>) -> Self {
-        let (outbox, calls_since_transaction) = (front.outbox(), RECENT_CALLS);
-        let (thread, unanswered, pinged, expects_pongs, refused) = Default::default();
-        Self {
-            outbox,
-            front,
-            thread,
-            unanswered,
-            pinged,
-            expects_pongs,
-            calls_since_transaction,
-            refused,
-        }
+        let (unanswered, pinged, expects_pongs, refused) = Default::default();
+        Self { outbox: front.outbox(), front, unanswered, pinged, expects_pongs, refused }
     }
 
     /// A full session should read on until it meets a request, so that pings get through.
@@ -72,10 +56,6 @@ impl ServerSession {
 
     pub(crate) fn is_idle(&self) -> bool {
         self.unanswered == 0 && !self.pinged
-    }
-
-    pub(crate) fn runs_transactions(&self) -> bool {
-        self.calls_since_transaction < RECENT_CALLS
     }
 
     /// The answer to each request that `reader` gives now, if they are to be refused undecoded.
@@ -107,12 +87,7 @@ impl ServerSession {
         match decoded {
             Ok((request, ticket)) => {
                 self.unanswered += 1;
-                self.calls_since_transaction = match request.call {
-                    Call::Transact { .. } => 0,
-                    _ => self.calls_since_transaction.saturating_add(1),
-                };
-                let thread = self.thread.clone().filter(|_| !self.runs_transactions());
-                let caller = ResponseTarget::Session { outbox: self.outbox.clone(), tag, thread };
+                let caller = ResponseTarget::Session { outbox: self.outbox.clone(), tag };
                 self.front.submit(request, encoded.len(), ticket, caller);
             }
             Err(error) => self.refuse(tag, error),

@@ -1,5 +1,4 @@
-//! A session on an upgraded HTTP/1.1 connection. One task runs all of it: on the thread that accepted
-//! it while it runs transactions, and otherwise on one of the [`BulkThreads`](crate::front::BulkThreads).
+//! A session on an upgraded HTTP/1.1 connection. One task runs all of it.
 
 use std::cell::Cell;
 use std::future::poll_fn;
@@ -24,11 +23,9 @@ use meridian_api::proto::MESSAGE_BYTES;
 use meridian_model::api::Error;
 use meridian_model::{Cluster, cost};
 use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
-use tokio::task::JoinSet;
 
 use crate::front::bridge::FrontEnd;
 use crate::front::bridge::memory::{MemoryCharge, ResponseCharge};
-use crate::front::bridge::responder::Answers;
 use crate::front::net::pacing::PacedSocket;
 use crate::front::wire::errors::HttpError;
 use crate::front::wire::session::ServerSession;
@@ -73,7 +70,6 @@ pub(crate) async fn accept(
 
 impl Upgrade {
     pub(crate) async fn run(self) -> Result<(), BoxError> {
-        let service = Arc::clone(&self.front.service);
         let mut connection = {
             let parts = downcast::<TokioIo<PacedSocket>>(self.connection.await?);
             let parts = parts.map_err(|_| "the connection is not one of ours")?;
@@ -81,21 +77,7 @@ impl Upgrade {
             connection.admit(&parts.read_buf)?;
             connection
         };
-        let Some(threads) = service.bulk_threads() else {
-            return poll_fn(|context| connection.poll(context)).await;
-        };
-        // The set aborts its task if this task is aborted, which is how a client is disconnected.
-        let ((thread, answers), mut task) = (threads.next(), JoinSet::new());
-        let mut next = Some(Box::new(connection));
-        while let Some(connection) = next {
-            if connection.session.runs_transactions() {
-                task.spawn(connection.serve_here(None));
-            } else {
-                task.spawn_on(connection.serve_here(Some(answers.clone())), thread);
-            }
-            next = task.join_next().await.expect("it has a task")??;
-        }
-        Ok(())
+        poll_fn(|context| connection.poll(context)).await
     }
 }
 
@@ -139,24 +121,6 @@ impl UpgradedConnection {
             unsent_charges: Vec::new(),
             encoding: None,
         }
-    }
-
-    /// Serves the session on this thread, and returns it if it should move to another. `bulk` is
-    /// this thread's sender, if this is a bulk thread.
-    async fn serve_here(
-        mut self: Box<Self>,
-        bulk: Option<Answers>,
-    ) -> Result<Option<Box<Self>>, BoxError> {
-        let is_bulk = bulk.is_some();
-        self.session.thread = bulk;
-        // If no descriptor is free the socket still works, but is woken through its previous
-        // thread.
-        let _ = self.socket.socket.move_here();
-        let is_moving = poll_fn(|context| match self.poll(context) {
-            Poll::Pending if self.session.runs_transactions() == is_bulk => Poll::Ready(Ok(true)),
-            polled => polled.map_ok(|()| false),
-        });
-        Ok(is_moving.await?.then_some(self))
     }
 
     fn poll(&mut self, context: &mut Context<'_>) -> Poll<Result<(), BoxError>> {

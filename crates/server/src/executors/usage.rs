@@ -1,0 +1,57 @@
+//! Measures how busy a thread is.
+
+use std::thread::{self, ThreadId};
+use std::time::{Duration, Instant};
+
+use rustix::time::{ClockId, clock_gettime};
+
+/// The CPU time that this thread has used.
+pub(crate) fn cpu_time() -> Duration {
+    Duration::try_from(clock_gettime(ClockId::ThreadCPUTime)).unwrap_or_default()
+}
+
+/// One thread's totals, at one moment.
+#[derive(Clone, Copy)]
+pub(super) struct ThreadUsage {
+    thread: ThreadId,
+    at: Instant,
+    ran: Duration,
+    /// For how long it has been ready and had no core. Only Linux counts that.
+    waited: Duration,
+}
+
+impl ThreadUsage {
+    pub(super) fn read() -> Self {
+        let counters = std::fs::read_to_string("/proc/thread-self/schedstat").unwrap_or_default();
+        let waited = counters.split(' ').nth(1).and_then(|nanoseconds| nanoseconds.parse().ok());
+        let waited = Duration::from_nanos(waited.unwrap_or(0));
+        Self { thread: thread::current().id(), at: Instant::now(), ran: cpu_time(), waited }
+    }
+
+    /// The share of its time that the thread has run for. Time in which it had no core is left
+    /// out, so a thread on a crowded machine is full sooner. At most half is left out: where cores
+    /// are scarcer than that, further threads would only add their wake-ups.
+    pub(super) fn load_since(self, before: Self) -> f64 {
+        let span = self.at - before.at;
+        let available = span - self.waited.saturating_sub(before.waited).min(span / 2);
+        self.ran.saturating_sub(before.ran).div_duration_f64(available)
+    }
+}
+
+/// Adds up the time for which a role's thread has run or waited for a core, though the role may
+/// change threads.
+#[derive(Default)]
+pub(crate) struct BusyTime {
+    last: Option<ThreadUsage>,
+    total: Duration,
+}
+
+impl BusyTime {
+    pub(crate) fn total(&mut self) -> Duration {
+        let now = ThreadUsage::read();
+        if let Some(last) = self.last.replace(now).filter(|last| last.thread == now.thread) {
+            self.total += (now.ran + now.waited).saturating_sub(last.ran + last.waited);
+        }
+        self.total
+    }
+}
