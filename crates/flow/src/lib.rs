@@ -14,6 +14,7 @@
 mod admit;
 mod capacity;
 mod share;
+pub mod tenant;
 
 use std::time::Duration;
 

@@ -55,7 +55,9 @@ impl ClientPort {
                 calls: admin.metrics.calls.clone(),
                 is_draining: Arc::clone(&admin.is_draining),
             };
-            FrontEnd::new(Arc::clone(cluster), service, queues.calls)
+            let inbox = Arc::clone(&service.gateway);
+            let sessions = move |session| inbox.put(InboxItem::Session(Box::new(session)));
+            FrontEnd::new(Arc::clone(cluster), Arc::new(service), sessions, queues.calls)
         };
         let front = gateway.map(front_end);
         admin.front.store(front.clone());
@@ -101,13 +103,7 @@ struct GatewayHandle {
 
 impl Service for GatewayHandle {
     fn submit(&self, job: GatewayJob) {
-        match job {
-            GatewayJob::Call(request, caller) if let Some(refusal) = self.draining() => {
-                self.refused(&request.call, refusal.code);
-                caller.send(Err(refusal));
-            }
-            job => self.gateway.put(InboxItem::Call(Box::new(job))),
-        }
+        self.gateway.put(InboxItem::Call(Box::new(job)));
     }
 
     fn refused(&self, call: &Call, code: Code) {

@@ -32,6 +32,7 @@ pub(crate) enum InboxItem {
     Status(oneshot::Sender<Status>),
     /// For a gateway.
     Call(Box<crate::front::GatewayJob>),
+    Session(Box<crate::front::NewSession>),
     /// For a store.
     Done(Box<meridian_stores::JobDone>),
     StoreTask(StoreTask),

@@ -12,6 +12,7 @@ mod authority;
 #[cfg(feature = "authority")]
 mod balancers;
 mod keyring;
+mod nonblocking;
 mod rights;
 mod secrets;
 mod stream;
@@ -23,6 +24,7 @@ pub use authority::Authority;
 #[cfg(feature = "authority")]
 pub use balancers::BalancerName;
 pub use keyring::{CheckedToken, Keyring, KeyringStatus, LAST_DATE_FILE};
+pub use nonblocking::NonblockingStream;
 pub use rights::Rights;
 pub use secrets::Secrets;
 pub use stream::MaybeTlsStream;

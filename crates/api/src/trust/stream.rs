@@ -11,6 +11,8 @@ use tokio::io::{AsyncRead, AsyncWrite, BufReader, ReadBuf};
 use tokio::net::TcpStream;
 use tokio_rustls::TlsStream;
 
+use super::NonblockingStream;
+
 /// A TCP connection, with or without TLS. What is written may wait in a buffer until the stream is flushed.
 #[derive(Debug)]
 pub struct MaybeTlsStream {
@@ -62,6 +64,21 @@ impl MaybeTlsStream {
         let socket = self.socket();
         *socket = TcpStream::from_std(socket.as_fd().try_clone_to_owned()?.into())?;
         Ok(())
+    }
+
+    /// Takes a client's connection out of its runtime. Such a connection buffers nothing below TLS.
+    pub fn into_nonblocking(self) -> io::Result<NonblockingStream> {
+        let (socket, tls) = match self.kind {
+            StreamKind::Plain(socket) => (socket, None),
+            StreamKind::Tls(tls) => match *tls {
+                TlsConnection { stream: TlsStream::Server(stream), is_distrusted: None } => {
+                    let (socket, connection) = stream.into_inner();
+                    (socket.0.into_inner(), Some(connection.into()))
+                }
+                _ => return Err(io::Error::other("the connection is not from a client")),
+            },
+        };
+        Ok(NonblockingStream::new(socket.into_std()?, tls))
     }
 
     /// Delays TCP acks, for a connection that may carry data one way for a time. The kernel would ack

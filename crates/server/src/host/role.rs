@@ -2,6 +2,7 @@
 
 use std::path::PathBuf;
 use std::sync::Arc;
+use std::task::{Context, Poll};
 use std::time::Duration;
 
 use meridian_model::{Cluster, Instant, Peer, Region};
@@ -58,6 +59,16 @@ pub(super) trait HostedRole: Send + Sized + 'static {
 
     /// Passes on what a tick has produced besides effects: answers to calls, or jobs.
     fn dispatch(&mut self) {}
+
+    /// Whether it has input besides its inbox that the last iteration had no time for.
+    fn is_behind(&self) -> bool {
+        false
+    }
+
+    /// Waits for input that does not come through its inbox.
+    fn poll_input(&mut self, _context: &mut Context<'_>) -> Poll<()> {
+        Poll::Pending
+    }
 
     fn disk(&mut self) -> Option<&LogStore> {
         None

@@ -28,7 +28,9 @@ use crate::front::net::idle::IdleState;
 use crate::front::wire::errors::overloaded;
 use crate::front::wire::offload::Offload;
 use crate::front::wire::region::{NoRegionNamed, require_stamp};
-use crate::front::wire::session::outbox::{self, SessionOutbox};
+use crate::front::wire::session::SessionAddress;
+use crate::front::wire::session::outbox::{self, AnswerQueue};
+use crate::front::wire::session::upgrade::NewSession;
 
 /// Room for most answers as text, so that their buffer is allocated once.
 const USUAL_TEXT_BYTES: usize = 256;
@@ -77,8 +79,11 @@ pub enum GatewayJob {
     Ping(ClientPing),
 }
 
+/// Takes a job to the gateway: by [`Service::submit`], or directly in the gateway's own turn.
+pub(crate) type Submit<'a> = &'a mut dyn FnMut(GatewayJob);
+
 /// A client's check that the gateway is responsive.
-pub struct ClientPing(pub(crate) Arc<SessionOutbox>);
+pub struct ClientPing(pub(crate) SessionAddress);
 
 impl ClientPing {
     pub fn answer(self) {
@@ -90,6 +95,8 @@ impl ClientPing {
 pub(crate) struct FrontEnd {
     pub cluster: Arc<Cluster>,
     pub service: Arc<dyn Service>,
+    /// Takes an upgraded connection to the table that is to serve it.
+    pub sessions: Arc<dyn Fn(NewSession) + Send + Sync>,
     pub offload: Offload,
     memory: Arc<MemoryBudget>,
     token: Option<Arc<VerifiedToken>>,
@@ -99,11 +106,17 @@ pub(crate) struct FrontEnd {
 }
 
 impl FrontEnd {
-    pub(crate) fn new(cluster: Arc<Cluster>, service: impl Service, bytes: usize) -> Arc<Self> {
+    pub(crate) fn new(
+        cluster: Arc<Cluster>,
+        service: Arc<dyn Service>,
+        sessions: impl Fn(NewSession) + Send + Sync + 'static,
+        bytes: usize,
+    ) -> Arc<Self> {
         let (offload, memory) = (Offload::default(), MemoryBudget::new(bytes).into());
         Arc::new(Self {
             cluster,
-            service: Arc::new(service),
+            service,
+            sessions: Arc::new(sessions),
             offload,
             memory,
             token: None,
@@ -124,7 +137,18 @@ impl FrontEnd {
         let address = request.get::<Option<CallerAddress>>().copied().flatten();
         let (offload, idle) = (self.offload.clone(), connection.map(|it| Arc::clone(&it.idle)));
         let names_no_region = request.get::<NoRegionNamed>().is_some();
-        Arc::new(Self { cluster, service, offload, memory, token, address, names_no_region, idle })
+        let sessions = Arc::clone(&self.sessions);
+        Arc::new(Self {
+            cluster,
+            service,
+            sessions,
+            offload,
+            memory,
+            token,
+            address,
+            names_no_region,
+            idle,
+        })
     }
 
     /// Waits until the caller's token is found to be expired or revoked. With no token, that is
@@ -180,8 +204,8 @@ impl FrontEnd {
         admitted.inspect_err(|_| self.service.on_shed(family))
     }
 
-    pub(crate) fn outbox(&self) -> Arc<SessionOutbox> {
-        Arc::new(SessionOutbox::new(MemoryBudget::clone(&self.memory)))
+    pub(crate) fn answer_queue(&self) -> AnswerQueue {
+        AnswerQueue::new(Arc::clone(&self.memory))
     }
 
     /// `size` is what the request took on the wire.
@@ -191,6 +215,7 @@ impl FrontEnd {
         size: usize,
         ticket: Ticket,
         caller: ResponseTarget,
+        submit: Submit<'_>,
     ) {
         // Only decoding shows that a transaction has no reads, and so can be shed though it is unmarked.
         let stage = Stage::of(&request.call, ticket.stage);
@@ -219,9 +244,9 @@ impl FrontEnd {
         responder.stage = stage;
         match request {
             CallRequest { call: Call::Writes { writes, ack }, bookmark, timeout } => {
-                self.submit_each(writes, (ack, bookmark, timeout), responder);
+                self.submit_each(writes, (ack, bookmark, timeout), responder, submit);
             }
-            request => self.service.submit(GatewayJob::Call(request, responder)),
+            request => self.start(request, responder, submit),
         }
     }
 
@@ -231,6 +256,7 @@ impl FrontEnd {
         writes: Vec<PlainWrite>,
         (ack, bookmark, timeout): (Ack, Option<Bookmark>, Duration),
         responder: Responder,
+        submit: Submit<'_>,
     ) {
         let mut split = SplitWrites::default();
         for write in writes {
@@ -241,7 +267,17 @@ impl FrontEnd {
         let sent = bookmark.clone().unwrap_or(Bookmark::at(self.cluster.id(), Position::ZERO));
         for (call, responder) in split.into_calls(self.cluster.attributes(), sent, responder) {
             let request = CallRequest { call, bookmark: bookmark.clone(), timeout };
-            self.service.submit(GatewayJob::Call(request, responder));
+            self.start(request, responder, submit);
+        }
+    }
+
+    fn start(&self, request: CallRequest, responder: Responder, submit: Submit<'_>) {
+        match self.service.draining() {
+            Some(refusal) => {
+                self.service.refused(&request.call, refusal.code);
+                responder.send(Err(refusal));
+            }
+            None => submit(GatewayJob::Call(request, responder)),
         }
     }
 
@@ -279,7 +315,7 @@ impl FrontEnd {
     ) -> ChargedResult {
         let (sender, answer) = oneshot::channel();
         let caller = ResponseTarget::Unary(sender, Arc::clone(&self.memory), self.idle.clone());
-        self.submit(request, size, ticket, caller);
+        self.submit(request, size, ticket, caller, &mut |job| self.service.submit(job));
         answer.await.unwrap_or_else(|_| Err(Error::new(Code::Unknown, "the call was lost")))
     }
 }

@@ -15,7 +15,8 @@ use crate::front::bridge::memory::{CallCharge, MemoryBudget, ResponseCharge};
 use crate::front::bridge::multi_write::MultiWrite;
 use crate::front::net::idle::IdleState;
 use crate::front::wire::errors::CallResult;
-use crate::front::wire::session::outbox::{self, SessionOutbox};
+use crate::front::wire::session::table::mailbox::RowId;
+use crate::front::wire::session::{SessionAddress, outbox};
 
 /// What a call is charged on top of its size. It also covers an answer of up to this size.
 pub(crate) const CALL_BYTES: usize = 2 << 10;
@@ -37,7 +38,7 @@ pub struct Responder {
 pub(crate) enum ResponseTarget {
     Unary(oneshot::Sender<ChargedResult>, Arc<MemoryBudget>, Option<Arc<IdleState>>),
     Session {
-        outbox: Arc<SessionOutbox>,
+        session: SessionAddress,
         tag: u64,
     },
     /// The write or run that begins at this index, of many writes in one call.
@@ -48,7 +49,7 @@ impl ResponseTarget {
     /// The session that the call came in, if it came in one.
     pub(crate) fn session(&self) -> Option<u64> {
         match self {
-            Self::Session { outbox, .. } => Some(outbox.id()),
+            Self::Session { session, .. } => Some(session.id()),
             Self::OneOfMany(writes, _) => writes.responder().caller.as_ref()?.session(),
             Self::Unary(..) => None,
         }
@@ -60,7 +61,7 @@ impl ResponseTarget {
             Self::Unary(sender, memory, _) => {
                 drop(sender.send(answer.and_then(|it| charge_for(&memory, it))))
             }
-            Self::Session { outbox, tag } => outbox.push(tag, answer),
+            Self::Session { session, tag } => session.answer(tag, answer),
             Self::OneOfMany(writes, index) => writes.answer(index, answer),
         }
     }
@@ -91,7 +92,7 @@ impl Responder {
     pub fn has_gone(&self) -> bool {
         match &self.caller {
             Some(ResponseTarget::Unary(sender, ..)) => sender.is_closed(),
-            Some(ResponseTarget::Session { outbox, .. }) => outbox.is_closed(),
+            Some(ResponseTarget::Session { session, .. }) => session.is_closed(),
             Some(ResponseTarget::OneOfMany(writes, _)) => writes.responder().has_gone(),
             None => true,
         }
@@ -115,7 +116,7 @@ impl Responder {
     /// writes counts as a session.
     pub fn session(&self) -> Option<u64> {
         match self.caller.as_ref()? {
-            ResponseTarget::Session { outbox, .. } => Some(outbox.id()),
+            ResponseTarget::Session { session, .. } => Some(session.id()),
             ResponseTarget::OneOfMany(writes, _) => {
                 writes.responder().session().or(Some(Arc::as_ptr(writes).addr() as u64))
             }
@@ -137,14 +138,34 @@ impl Responder {
         self.token.as_ref().map(|token| token.holder().clone())
     }
 
-    /// Never blocks, and leaves the encoding to the connection's task.
-    pub fn send(mut self, answer: Result<CallResponse, Error>) {
-        if let Some(caller) = self.caller.take() {
-            caller.answer(match &self.token {
-                Some(token) => answer.and_then(|response| token.release(response)),
-                None => answer,
-            });
-        }
+    /// Never blocks, and leaves the encoding to whoever serves the connection.
+    pub fn send(self, answer: Result<CallResponse, Error>) {
+        self.finish(answer, ResponseTarget::answer);
+    }
+
+    /// Like [`Self::send`], but an answer for a row of the table is returned, with its tag.
+    pub(crate) fn send_unless_to_row(self, answer: CallResult) -> Option<(RowId, u64, CallResult)> {
+        self.finish(answer, |caller, answer| match caller {
+            ResponseTarget::Session { session: SessionAddress::Row(row), tag } => {
+                Some((row.id, tag, answer))
+            }
+            other => {
+                other.answer(answer);
+                None
+            }
+        })
+    }
+
+    fn finish<T>(
+        mut self,
+        answer: CallResult,
+        deliver: impl FnOnce(ResponseTarget, CallResult) -> T,
+    ) -> T {
+        let answer = match &self.token {
+            Some(token) => answer.and_then(|response| token.release(response)),
+            None => answer,
+        };
+        deliver(self.caller.take().expect("a call is answered once"), answer)
     }
 }
 

@@ -18,13 +18,13 @@ use std::thread::{self, ThreadId};
 use std::time::{Duration, Instant};
 
 use foldhash::HashMap;
-use meridian_api::trust::MaybeTlsStream;
+use meridian_api::trust::{MaybeTlsStream, NonblockingStream};
 use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
 
 use crate::front::auth::ConnectionAuth;
 use crate::lock;
 
-const TIME_SLICE: Duration = Duration::from_millis(4);
+pub(crate) const TIME_SLICE: Duration = Duration::from_millis(4);
 /// How many waiting readers are woken for one slice. Those that it has no time for keep their places.
 const READERS_PER_SLICE: usize = 128;
 /// A reader that has read this much goes to the back of its holder's queue. HTTP/2 can fit a
@@ -34,7 +34,7 @@ const QUANTUM: usize = 16 << 10;
 const UNAUTHENTICATED_QUANTUM: usize = 1 << 10;
 
 /// A reader is behind once it has waited this long for its turns without running out of input.
-const BEHIND_AFTER: Duration = Duration::from_millis(300);
+pub(crate) const BEHIND_AFTER: Duration = Duration::from_millis(300);
 
 /// Tells apart the holders that have connections. `None` is for connections with no good token.
 pub(crate) type HolderId = Option<usize>;
@@ -70,8 +70,8 @@ pub(crate) struct PacedReader {
 
 /// A client's socket, whose reads are paced.
 pub(crate) struct PacedSocket {
-    pub socket: MaybeTlsStream,
-    pub reader: PacedReader,
+    socket: MaybeTlsStream,
+    reader: PacedReader,
 }
 
 impl Pacer {
@@ -141,6 +141,13 @@ impl PacedReader {
 impl PacedSocket {
     pub(crate) fn new(socket: MaybeTlsStream, auth: Arc<ConnectionAuth>) -> Self {
         Self { socket, reader: PacedReader::new(auth) }
+    }
+
+    /// Gives up the socket of a session, with the holder in whose name the table is to pace it.
+    pub(crate) fn into_unpaced(self) -> io::Result<(HolderId, NonblockingStream)> {
+        // A session is never evicted for being idle.
+        self.reader.auth.idle.may_have_input();
+        Ok((self.reader.auth.pacer().1, self.socket.into_nonblocking()?))
     }
 
     fn write<T>(&mut self, write: impl FnOnce(Pin<&mut MaybeTlsStream>) -> Polled<T>) -> Polled<T> {

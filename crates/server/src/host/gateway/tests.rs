@@ -18,16 +18,19 @@ const EAST: Region = Region(0);
 fn hosted_gateway(cluster: &Arc<Cluster>) -> HostedGateway {
     let (me, now) = (Peer::Gateway { region: EAST, number: 0 }, Instant::ZERO);
     HostedGateway {
-        role: meridian_roles::gateway::Gateway::new(cluster.clone(), me, BootId(1), now),
-        callers: UnorderedMap::default(),
-        calls: 0,
+        sessions: SessionTable::new().unwrap(),
+        calls: GatewayCalls {
+            role: meridian_roles::gateway::Gateway::new(cluster.clone(), me, BootId(1), now),
+            callers: UnorderedMap::default(),
+            last_call: 0,
+            metrics: CallMetrics::default(),
+            recipes: Recipes::default(),
+        },
         check_at: now,
         busy: BusyTime::default(),
         keyring: None,
         confirmed_in: None,
         clock: NodeClock::start(cluster, EAST),
-        metrics: CallMetrics::default(),
-        recipes: Recipes::default(),
     }
 }
 
@@ -60,7 +63,12 @@ fn news_of_overload() -> Vec<InboxItem> {
 async fn last_refusal(iteration: Duration) -> Duration {
     let cluster = Cluster::new(ClusterFile::example(ClusterId(1), &["east"], 1, 1)).unwrap();
     let (cluster, (submit, mut jobs)) = (Arc::new(cluster), mpsc::unbounded_channel());
-    let front = FrontEnd::new(cluster.clone(), move |job| drop(submit.send(job)), 256 << 20);
+    let front = FrontEnd::new(
+        cluster.clone(),
+        Arc::new(move |job| drop(submit.send(job))),
+        drop,
+        256 << 20,
+    );
     let mut gateway = hosted_gateway(&cluster);
     let (mut now, mut items) = (Instant::ZERO, Vec::new());
     while now - Instant::ZERO < Duration::from_secs(1) {
@@ -88,7 +96,7 @@ async fn last_refusal(iteration: Duration) -> Duration {
         now = now + iteration;
         items.extend(news_of_overload());
         run_once(&mut gateway, now, &mut items, &mut Vec::new(), &Default::default());
-        for (_, result) in gateway.role.finished() {
+        for (_, result) in gateway.calls.role.finished() {
             assert_eq!(result.unwrap_err().code, Code::Overloaded);
             refusals.push(now - arrived);
         }

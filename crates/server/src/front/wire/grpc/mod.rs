@@ -33,7 +33,8 @@ use crate::front::bridge::memory::{MemoryCharge, ResponseCharge};
 use crate::front::bridge::responder::ChargedResult;
 use crate::front::net::pacing::PacedReader;
 use crate::front::wire::errors::CallResult;
-use crate::front::wire::session::ServerSession;
+use crate::front::wire::session::outbox::SessionOutbox;
+use crate::front::wire::session::{ServerSession, SessionAddress};
 use crate::front::wire::{shedding, watch};
 
 /// What a session is charged for its buffers, unless it is one of its connection's first.
@@ -110,9 +111,11 @@ fn session(
 ) -> Result<Response, Status> {
     let free = connection.free_session();
     let charge = free.is_none().then(|| front.charge(SESSION_BYTES)).transpose();
+    let outbox = SessionOutbox::new(front.answer_queue());
     let batches = GrpcSession {
         _buffers: (free, charge.map_err(status_from_error)?),
-        session: ServerSession::new(Arc::clone(&front)),
+        session: ServerSession::new(Arc::clone(&front), SessionAddress::Grpc(Arc::clone(&outbox))),
+        outbox,
         reader: PacedReader::new(connection),
         incoming: Some(RequestMessages::of_session(Arc::clone(&front), body).boxed()),
         waiting: WaitingRequests::default(),
@@ -162,6 +165,7 @@ struct ResponseBatch {
 /// take a typed error to mean that its unanswered calls had no effect.
 struct GrpcSession {
     session: ServerSession,
+    outbox: Arc<SessionOutbox>,
     /// Its connection may have a megabyte of requests that has been read already.
     reader: PacedReader,
     /// `None` once the client has closed its side, or there is a `failure`.
@@ -185,7 +189,9 @@ struct WaitingRequests {
 impl GrpcSession {
     /// Starts as many requests as have arrived and there is room for.
     fn admit(&mut self, context: &mut Context<'_>) -> Result<(), Status> {
-        let Self { session, reader, waiting, .. } = self;
+        let Self { session, outbox, reader, waiting, .. } = self;
+        let service = Arc::clone(&session.front.service);
+        let submit = &mut |job| service.submit(job);
         while let Some(incoming) = &mut self.incoming
             && reader.poll_ready(context).is_ready()
         {
@@ -201,19 +207,20 @@ impl GrpcSession {
                 let (ping, requests) =
                     proto::decode_session(&message).map_err(status_from_error)?;
                 if ping {
-                    session.ping();
+                    session.ping(submit);
                 }
                 waiting.bytes = message.len() + requests.len() * WAITING_BYTES;
                 waiting.requests = requests.into_iter();
                 reader.has_read(WAITING_BYTES + waiting.bytes);
             }
-            let refusal = session.shedding(reader);
+            let refusal = session.shedding(reader.is_behind());
             while session.has_room()
+                && !outbox.is_overdrawn()
                 && let Some((tag, request)) = waiting.requests.next()
             {
                 match &refusal {
                     Some(refusal) => session.refuse(tag, refusal.clone()),
-                    None => session.start(tag, &request),
+                    None => session.start(tag, &request, submit),
                 }
             }
             if waiting.requests.len() > 0 {
@@ -237,8 +244,10 @@ impl Stream for GrpcSession {
             (self.incoming, self.waiting, self.failure) = (None, Default::default(), Some(failure));
         }
         let mut answers = Vec::new();
-        let (pong, charges) =
-            self.session.take(context.waker(), |tag, it, _| answers.push((tag, it)));
+        let Self { session, outbox, .. } = &mut *self;
+        let (charges, pong) = outbox.take(context.waker(), |queue| {
+            (session.take(queue, |tag, it, _| answers.push((tag, it))), session.take_pong(queue))
+        });
         if pong || !answers.is_empty() {
             Poll::Ready(Some(Ok(ResponseBatch {
                 answers,

@@ -6,8 +6,7 @@
 //! Acks and errors must be sent, so when there is no room for them the session is not read from.
 
 use std::collections::VecDeque;
-use std::sync::Mutex;
-use std::sync::atomic::{AtomicBool, Ordering};
+use std::sync::{Arc, Mutex};
 use std::task::Waker;
 
 use meridian_model::api::{Code, Error, Reply};
@@ -27,11 +26,17 @@ const OUTCOME_BYTES: usize = 1 << 10;
 /// About what an answer takes in the queue, besides its [`weight`] or its message.
 const OVERHEAD_BYTES: usize = 256;
 
-pub(crate) struct SessionOutbox {
-    state: Mutex<OutboxState>,
+pub(crate) struct AnswerQueue {
+    /// The oldest is held inline, since a quiet connection's queue would have left the CPU cache.
+    first: Option<QueuedResponse>,
+    later: VecDeque<QueuedResponse>,
+    weight: usize,
+    /// The overhead of the latest answers, which has yet to be charged for.
+    overhead: usize,
     /// It has answers that could not be charged for. Cleared once all have been taken.
-    is_overdrawn: AtomicBool,
-    memory: MemoryBudget,
+    is_overdrawn: bool,
+    pub has_pong: bool,
+    memory: Arc<MemoryBudget>,
 }
 
 pub(crate) struct QueuedResponse {
@@ -42,62 +47,40 @@ pub(crate) struct QueuedResponse {
     pub answer: CallResult,
 }
 
-#[derive(Default)]
-struct OutboxState {
-    /// The oldest is held inline, since a quiet connection's queue would have left the CPU cache.
-    first: Option<QueuedResponse>,
-    later: VecDeque<QueuedResponse>,
-    is_closed: bool,
-    weight: usize,
-    /// The overhead of the latest answers, which has yet to be charged for.
-    overhead: usize,
-    pong: bool,
-    sender: Option<Waker>,
-}
-
-impl SessionOutbox {
-    /// Identifies its session among those that are open.
-    pub(crate) fn id(&self) -> u64 {
-        std::ptr::from_ref(self).addr() as u64
+impl AnswerQueue {
+    pub(crate) fn new(memory: Arc<MemoryBudget>) -> Self {
+        let (first, later, weight, overhead, is_overdrawn, has_pong) = Default::default();
+        Self { first, later, weight, overhead, is_overdrawn, has_pong, memory }
     }
 
-    pub(crate) fn new(memory: MemoryBudget) -> Self {
-        Self { state: Mutex::default(), is_overdrawn: false.into(), memory }
-    }
-
-    pub(crate) fn push(&self, tag: u64, answer: CallResult) {
+    pub(crate) fn push(&mut self, tag: u64, answer: CallResult) {
         let weight = answer.as_ref().map_or(0, |response| weight(&response.reply));
-        self.change(|state| {
-            if state.is_closed {
-                return;
-            }
-            let is_free = weight == 0 || state.weight + weight <= FREE_BYTES;
-            let may_charge = !is_free && state.weight < UNSENT_BYTES;
-            let charge = may_charge.then(|| self.memory.response_charge(weight)).flatten();
-            let (weight, answer) = match answer {
-                Ok(response) if !is_free && charge.is_none() => (0, Err(no_room(&response.reply))),
-                answer => (weight, answer),
-            };
-            state.weight += weight;
-            state.overhead +=
-                OVERHEAD_BYTES + answer.as_ref().err().map_or(0, |it| it.message.len());
-            let charges = [charge, self.charge_overhead(state)];
-            let response = QueuedResponse { tag, weight, charges, answer };
-            match state.first {
-                None if state.later.is_empty() => state.first = Some(response),
-                _ => state.later.push_back(response),
-            }
-        });
+        let is_free = weight == 0 || self.weight + weight <= FREE_BYTES;
+        let may_charge = !is_free && self.weight < UNSENT_BYTES;
+        let charge = may_charge.then(|| self.memory.response_charge(weight)).flatten();
+        let (weight, answer) = match answer {
+            Ok(response) if !is_free && charge.is_none() => (0, Err(no_room(&response.reply))),
+            answer => (weight, answer),
+        };
+        self.weight += weight;
+        self.overhead += OVERHEAD_BYTES + answer.as_ref().err().map_or(0, |it| it.message.len());
+        let charges = [charge, self.charge_overhead()];
+        let response = QueuedResponse { tag, weight, charges, answer };
+        if self.is_empty() {
+            self.first = Some(response);
+        } else {
+            self.later.push_back(response);
+        }
     }
 
     /// Charges for many small answers at once.
-    fn charge_overhead(&self, state: &mut OutboxState) -> Option<ResponseCharge> {
-        if state.overhead <= FREE_BYTES {
+    fn charge_overhead(&mut self) -> Option<ResponseCharge> {
+        if self.overhead <= FREE_BYTES {
             return None;
         }
-        let Some(mut charge) = self.memory.response_charge(std::mem::take(&mut state.overhead))
+        let Some(mut charge) = self.memory.response_charge(std::mem::take(&mut self.overhead))
         else {
-            self.is_overdrawn.store(true, Ordering::Relaxed);
+            self.is_overdrawn = true;
             return Some(self.memory.uncharged_response());
         };
         // It does not make the answer that carries it a large one.
@@ -105,55 +88,61 @@ impl SessionOutbox {
         Some(charge)
     }
 
+    /// Whether it has no answer. It may still have a pong.
+    pub(crate) fn is_empty(&self) -> bool {
+        self.first.is_none() && self.later.is_empty()
+    }
+
     pub(crate) fn is_overdrawn(&self) -> bool {
-        self.is_overdrawn.load(Ordering::Relaxed)
+        self.is_overdrawn
+    }
+
+    pub(crate) fn pop(&mut self) -> Option<QueuedResponse> {
+        let next = self.first.take().or_else(|| self.later.pop_front())?;
+        self.weight -= next.weight;
+        if self.later.is_empty() {
+            (self.overhead, self.is_overdrawn) = (0, false);
+        }
+        Some(next)
+    }
+}
+
+/// The answers of a gRPC session, which the gateway adds from another task. It is `None` once the
+/// session has closed.
+pub(crate) struct SessionOutbox(Mutex<Option<(AnswerQueue, Option<Waker>)>>);
+
+impl SessionOutbox {
+    pub(crate) fn new(answers: AnswerQueue) -> Arc<Self> {
+        Arc::new(Self(Mutex::new(Some((answers, None)))))
+    }
+
+    /// Wakes the session's task afterwards.
+    pub(crate) fn add(&self, add: impl FnOnce(&mut AnswerQueue)) {
+        let sender = lock(&self.0).as_mut().and_then(|(answers, sender)| {
+            add(answers);
+            sender.take()
+        });
+        sender.into_iter().for_each(Waker::wake);
+    }
+
+    /// `sender` is woken when something is next added.
+    pub(crate) fn take<T>(&self, sender: &Waker, take: impl FnOnce(&mut AnswerQueue) -> T) -> T {
+        let mut state = lock(&self.0);
+        let (answers, waker) = state.as_mut().expect("only a session that has ended is closed");
+        *waker = Some(sender.clone());
+        take(answers)
+    }
+
+    pub(crate) fn is_overdrawn(&self) -> bool {
+        lock(&self.0).as_ref().is_some_and(|(answers, _)| answers.is_overdrawn())
     }
 
     pub(crate) fn close(&self) {
-        *lock(&self.state) = OutboxState { is_closed: true, ..OutboxState::default() };
+        *lock(&self.0) = None;
     }
 
     pub(crate) fn is_closed(&self) -> bool {
-        lock(&self.state).is_closed
-    }
-
-    pub(crate) fn pong(&self) {
-        self.change(|state| state.pong = true);
-    }
-
-    /// If there is no answer, `sender` is woken at the next change.
-    pub(crate) fn pop(&self, sender: &Waker) -> Option<QueuedResponse> {
-        let mut state = lock(&self.state);
-        let next = state.first.take().or_else(|| state.later.pop_front());
-        if state.later.is_empty() {
-            state.overhead = 0;
-            self.is_overdrawn.store(false, Ordering::Relaxed);
-        }
-        match (&next, &state.sender) {
-            (Some(response), _) => state.weight -= response.weight,
-            (None, Some(known)) if known.will_wake(sender) => {}
-            (None, _) => state.sender = Some(sender.clone()),
-        }
-        next
-    }
-
-    /// Likewise if there is no pong.
-    pub(crate) fn take_pong(&self, sender: &Waker) -> bool {
-        let mut state = lock(&self.state);
-        if !state.pong {
-            state.sender = Some(sender.clone());
-        }
-        std::mem::take(&mut state.pong)
-    }
-
-    fn change(&self, change: impl FnOnce(&mut OutboxState)) {
-        let mut state = lock(&self.state);
-        change(&mut state);
-        let sender = state.sender.take();
-        drop(state);
-        if let Some(sender) = sender {
-            sender.wake();
-        }
+        lock(&self.0).is_none()
     }
 }
 
@@ -208,7 +197,7 @@ mod tests {
 
     #[test]
     fn clients_that_do_not_read_share_one_budget() {
-        let budget = MemoryBudget::new(10 << 20);
+        let budget = Arc::new(MemoryBudget::new(10 << 20));
         let entities = vec![Key::from("k".repeat(1 << 20))];
         let reply = Reply::Search {
             position: Position(1),
@@ -222,12 +211,10 @@ mod tests {
             bookmark: Bookmark::at(ClusterId(1), Position(1)),
             stamp: None,
         });
-        let outboxes: Vec<_> = (0..100).map(|_| SessionOutbox::new(budget.clone())).collect();
-        outboxes.iter().for_each(|outbox| outbox.push(0, answer.clone()));
-        let is_answered =
-            |outbox: &&SessionOutbox| outbox.pop(Waker::noop()).unwrap().answer.is_ok();
+        let mut queues: Vec<_> = (0..100).map(|_| AnswerQueue::new(budget.clone())).collect();
+        queues.iter_mut().for_each(|queue| queue.push(0, answer.clone()));
         assert!(budget.response_charge(10 << 10).is_some(), "they leave room for a small answer");
-        assert_eq!(outboxes.iter().filter(is_answered).count(), 3);
+        assert_eq!(queues.iter_mut().filter_map(|queue| queue.pop()?.answer.ok()).count(), 3);
         let all = Vec::from_iter(std::iter::from_fn(|| budget.charge(1 << 10)));
         assert_eq!(all.len(), 10 << 10);
     }

@@ -1,0 +1,89 @@
+//! The way to a row of the table for whoever does not hold the table: another thread, or the last
+//! of a call's many writes to finish.
+
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+use std::sync::{Arc, Mutex};
+use std::task::{Context, Poll, Waker};
+
+use super::row::{DecodedFrame, OutgoingMessage};
+use crate::front::wire::errors::CallResult;
+use crate::lock;
+
+/// No two rows of a table ever have the same one.
+pub(crate) type RowId = usize;
+
+pub(super) enum Delivery {
+    /// With its request's tag.
+    Answer(u64, CallResult),
+    Pong,
+    Decoded(Box<DecodedFrame>),
+    Encoded(OutgoingMessage),
+}
+
+/// Each session's limit on unanswered requests bounds it, and every turn empties it.
+#[derive(Default)]
+pub(super) struct Mailbox(Mutex<MailboxState>);
+
+#[derive(Default)]
+struct MailboxState {
+    deliveries: Vec<(RowId, Delivery)>,
+    /// Set only between the table's turns.
+    waker: Option<Waker>,
+}
+
+impl Mailbox {
+    /// Swaps the deliveries with an empty list, so that neither side allocates.
+    pub(super) fn take(&self, empty: &mut Vec<(RowId, Delivery)>) {
+        let mut state = lock(&self.0);
+        state.waker = None;
+        std::mem::swap(&mut state.deliveries, empty);
+    }
+
+    pub(super) fn poll_filled(&self, context: &Context<'_>) -> Poll<()> {
+        let mut state = lock(&self.0);
+        if !state.deliveries.is_empty() {
+            return Poll::Ready(());
+        }
+        state.waker = Some(context.waker().clone());
+        Poll::Pending
+    }
+}
+
+pub(crate) struct RowAddress {
+    pub(crate) id: RowId,
+    mailbox: Arc<Mailbox>,
+    is_closed: AtomicBool,
+}
+
+impl RowAddress {
+    pub(super) fn new(id: RowId, mailbox: &Arc<Mailbox>) -> Arc<Self> {
+        Arc::new(Self { id, mailbox: Arc::clone(mailbox), is_closed: false.into() })
+    }
+
+    pub(crate) fn answer(&self, tag: u64, answer: CallResult) {
+        self.deliver(Delivery::Answer(tag, answer));
+    }
+
+    pub(crate) fn pong(&self) {
+        self.deliver(Delivery::Pong);
+    }
+
+    pub(crate) fn is_closed(&self) -> bool {
+        self.is_closed.load(Relaxed)
+    }
+
+    pub(crate) fn close(&self) {
+        self.is_closed.store(true, Relaxed);
+    }
+
+    pub(super) fn deliver(&self, delivery: Delivery) {
+        if self.is_closed() {
+            return;
+        }
+        let mut state = lock(&self.mailbox.0);
+        state.deliveries.push((self.id, delivery));
+        let waker = state.waker.take();
+        drop(state);
+        waker.into_iter().for_each(Waker::wake);
+    }
+}
