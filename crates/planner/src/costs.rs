@@ -20,6 +20,8 @@ pub struct Costs {
 
     /// The cost of the work itself, in microseconds of CPU for each operation.
     pub gateway_call_us: f64,
+    /// What a call costs its gateway besides, for each entity that it reads.
+    pub gateway_read_us: f64,
     pub hub_transaction_us: f64,
     /// A write here is to one entity, from any region.
     pub stripe_write_us: f64,
@@ -31,6 +33,8 @@ pub struct Costs {
     pub archive_write_us: f64,
     pub archive_history_us: f64,
     pub stream_write_us: f64,
+    /// The machine's own work to send or receive one packet, outside the node's process.
+    pub packet_us: f64,
 
     /// Bytes of disk for each byte of values: in the log, when imported, and when written since.
     pub log_bytes: f64,
@@ -47,7 +51,6 @@ pub struct Costs {
 }
 
 impl Default for Costs {
-    /// They count what the nodes' own processes take, and not the network's work outside those.
     fn default() -> Self {
         Self {
             hub_rounds: 0.3,
@@ -56,7 +59,8 @@ impl Default for Costs {
             store_rounds: 0.04,
             half_busy_per_s: 4_000.0,
 
-            gateway_call_us: 16.0,
+            gateway_call_us: 22.0,
+            gateway_read_us: 10.0,
             hub_transaction_us: 5.0,
             stripe_write_us: 3.75,
             kv_write_us: 5.8,
@@ -66,6 +70,7 @@ impl Default for Costs {
             archive_write_us: 4.2,
             archive_history_us: 4_700.0,
             stream_write_us: 1.6,
+            packet_us: 25.0,
 
             log_bytes: 1.53,
             kv_import_bytes: 0.58,

@@ -49,9 +49,13 @@ pub enum RoleKind {
 #[derive(Clone, Copy, Debug, Default, PartialEq)]
 pub struct Demand {
     pub cores: f64,
-    /// `cores` without the fixed overhead; and the most of that which falls on a single thread.
+    /// `cores` without the fixed overhead.
     pub work: f64,
+    /// The most of that which falls on a single thread: a gateway's, and any other role's.
+    pub gateway_thread: f64,
     pub thread: f64,
+    /// The cores that the packets of its calls take, besides `cores`.
+    pub network: f64,
     /// In bytes: for data, and for the log that an outage leaves waiting.
     pub disk: f64,
     pub backlog: f64,
@@ -64,7 +68,9 @@ impl Sum for Demand {
         roles.fold(Self::default(), |sum, role| Self {
             cores: sum.cores + role.cores,
             work: sum.work + role.work,
+            gateway_thread: sum.gateway_thread.max(role.gateway_thread),
             thread: sum.thread.max(role.thread),
+            network: sum.network + role.network,
             disk: sum.disk + role.disk,
             backlog: sum.backlog + role.backlog,
             memory: sum.memory + role.memory,
@@ -84,46 +90,65 @@ impl PlanInput {
         };
         let changes = load.writes() + load.transactions;
         let (own_us, other_us) = self.work_us(shape, role);
+        let is_gateway = matches!(role, RoleKind::Express | RoleKind::Gateway);
         let work = (own_us + other_us) * MICROS;
         Demand {
             cores: work + rounds * changes / (changes + costs.half_busy_per_s),
             work,
-            thread: own_us * MICROS,
+            gateway_thread: if is_gateway { own_us * MICROS } else { 0.0 },
+            thread: if is_gateway { 0.0 } else { own_us * MICROS },
+            network: self.packets(shape, role) * costs.packet_us * MICROS,
             disk: self.disk(shape, role),
             backlog: if role == RoleKind::Stripe { self.backlog(shape) } else { 0.0 },
             memory: self.memory(shape, role),
         }
     }
 
+    /// The clients' calls that one role takes in a second, and the entities that those read.
+    fn calls_and_reads(&self, shape: RoleCounts, role: RoleKind) -> [f64; 2] {
+        let load = &self.load;
+        let transacting = [2.0, load.entities_per_transaction].map(|it| it * load.transactions);
+        let others = [load.writes() + load.gets + load.searches + load.histories, load.gets];
+        let both = [0, 1].map(|at| transacting[at] + others[at]);
+        let (all, roles) = match role {
+            RoleKind::Express => (transacting, shape.express),
+            RoleKind::Gateway if shape.express > 0 => (others, shape.ordinary),
+            RoleKind::Gateway => (both, shape.ordinary),
+            RoleKind::Store(StoreKind::Kv) => {
+                ([0.0, both[1] / f64::from(shape.copies)], shape.shards.kv)
+            }
+            _ => ([0.0; 2], 1),
+        };
+        all.map(|count| self.share(shape) * count / f64::from(roles.max(1)))
+    }
+
+    /// A region serves this share of the calls, and applies the writes of all regions.
+    fn share(&self, shape: RoleCounts) -> f64 {
+        self.load.busiest_share.max(1.0 / shape.regions as f64)
+    }
+
+    /// Every call and every read is taken to be one packet each way, as it is where none share one.
+    fn packets(&self, shape: RoleCounts, role: RoleKind) -> f64 {
+        2.0 * self.calls_and_reads(shape, role).iter().sum::<f64>()
+    }
+
     /// Microseconds of CPU a second: on the role's own thread, and on its worker threads.
     fn work_us(&self, shape: RoleCounts, role: RoleKind) -> (f64, f64) {
         let Self { load, costs, .. } = self;
-        // A region serves its share of the calls, and applies the writes of all regions.
-        let share = load.busiest_share.max(1.0 / shape.regions as f64);
-        let calls_us = |calls: f64, gateways: u16| {
-            share * calls * costs.gateway_call_us / f64::from(gateways.max(1))
-        };
-        let transacting = 2.0 * load.transactions;
-        let others = load.writes() + load.gets + load.searches + load.histories;
+        let (share, [calls, reads]) = (self.share(shape), self.calls_and_reads(shape, role));
         let kind = match role {
             RoleKind::Hub => return (load.transactions * costs.hub_transaction_us, 0.0),
             RoleKind::Stripe => {
                 return (load.writes() * costs.stripe_write_us / f64::from(shape.stripes), 0.0);
             }
-            RoleKind::Express => return (calls_us(transacting, shape.express), 0.0),
-            RoleKind::Gateway if shape.express > 0 => {
-                return (calls_us(others, shape.ordinary), 0.0);
+            RoleKind::Express | RoleKind::Gateway => {
+                return (calls * costs.gateway_call_us + reads * costs.gateway_read_us, 0.0);
             }
-            RoleKind::Gateway => return (calls_us(transacting + others, shape.ordinary), 0.0),
             RoleKind::Store(kind) => kind,
         };
         let writes = load.writes() + load.transaction_writes();
         let (own, other) = match kind {
-            StoreKind::Kv => {
-                let gets = load.gets + load.transactions * load.entities_per_transaction;
-                let gets = share * gets / f64::from(shape.copies);
-                (writes * costs.kv_write_us + gets * costs.kv_get_us, 0.0)
-            }
+            StoreKind::Kv => (writes * costs.kv_write_us, 0.0),
             // An index is charged only for plain writes, since transactions seldom touch indexed
             // attributes.
             StoreKind::Index => {
@@ -136,7 +161,7 @@ impl PlanInput {
             StoreKind::Stream => (writes * costs.stream_write_us, 0.0),
         };
         let shards = f64::from(shape.shards.of(kind));
-        (own / shards, other / shards)
+        (own / shards + reads * costs.kv_get_us, other / shards)
     }
 
     fn disk(&self, shape: RoleCounts, role: RoleKind) -> f64 {

@@ -1,14 +1,15 @@
 //! Turns a load and a list of machines into a cluster file.
 //!
 //! Every region stores and applies the writes of all regions, so each is planned for all the data.
-//! [`Costs`] has the measurements, `demand` what follows from them for each role, and `ring` how
-//! many of each there are and where they run. A plan is the smallest ring that has no [`Shortage`].
+//! [`Costs`] has the measurements, `demand` what follows from them for each role, and `cells` how
+//! many of each there are and where they run. A plan is the smallest layout that has no [`Shortage`].
 //! The same input gives the same plan.
 
+mod cells;
 mod costs;
 mod demand;
 mod load;
-mod ring;
+mod machines;
 mod shortage;
 mod zones;
 
@@ -22,7 +23,7 @@ use meridian_model::{Attributes, Cluster, ClusterId, Edition};
 use serde::Serialize;
 pub use shortage::{Resource, Shortage};
 
-use crate::ring::Ring;
+use crate::cells::Layout;
 
 /// In one region.
 const MOST_MACHINES: usize = 512;
@@ -40,7 +41,7 @@ pub struct PlanInput {
     /// Copies of each key-value shard in each region. `None` chooses by the machines and disks.
     pub copies: Option<u8>,
     pub fewest_stripes: u16,
-    /// Keep every machine. Those that the load does not need take indexes and archives, or are spares.
+    /// Keep every machine. Those that the load does not need are spares.
     pub spread: bool,
 }
 
@@ -188,11 +189,9 @@ struct Placement {
 }
 
 impl Placement {
-    /// `ring` gives the ring of a region that has so many machines.
-    fn of<'a>(regions: &[Vec<MachineSize>], ring: impl Fn(usize) -> Ring<'a>) -> Self {
-        let least = regions.iter().flatten().min().expect("there is a machine");
-        let shape = ring(fewest(regions)).shape(*least);
-        let assignments = regions.iter().flat_map(|sizes| ring(sizes.len()).place(shape, sizes));
+    fn of(regions: &[Vec<MachineSize>], layout: Layout<'_>) -> Self {
+        let shape = layout.shape(*regions.iter().flatten().min().expect("there is a machine"));
+        let assignments = regions.iter().flat_map(|sizes| layout.place(shape, sizes));
         Self { shape, assignments: assignments.collect() }
     }
 
@@ -220,33 +219,23 @@ fn smallest_that_fits(
     regions: &[Vec<MachineSize>],
     is_good: PlacementTest<'_>,
 ) -> Option<Placement> {
-    let counts = input.fewest_machines()..=fewest(regions);
-    let mut rings =
-        Vec::from_iter(counts.flat_map(|count| Ring::both(input, regions.len(), count)));
-    rings[1..].sort_by_key(|ring| !ring.has_dedicated_hubs());
-    let whole = first_that_fits(rings.into_iter(), regions, is_good);
-    whole.into_iter().chain(spread(input, regions, is_good)).min_by_key(Placement::machines_used)
+    let smallest = Layout::both(input, regions.len(), input.fewest_machines());
+    let on_all = Layout::both(input, regions.len(), fewest(regions));
+    let fewest_machines = |layout: Layout<'_>| {
+        let placed = layout.growing().map(|layout| Placement::of(regions, layout));
+        placed.filter(|it| is_good(&it.assignments)).min_by_key(Placement::machines_used)
+    };
+    smallest.into_iter().chain(on_all).find_map(fewest_machines)
 }
 
-/// The smallest ring that fits when all the other machines may take the stores that it sets apart.
+/// The fewest cells that fit, with the hubs and the copies that so many machines allow.
 fn spread(
     input: &PlanInput,
     regions: &[Vec<MachineSize>],
     is_good: PlacementTest<'_>,
 ) -> Option<Placement> {
-    first_that_fits(
-        Ring::both(input, regions.len(), fewest(regions))[0].smaller(),
-        regions,
-        is_good,
-    )
-}
-
-fn first_that_fits<'a>(
-    rings: impl Iterator<Item = Ring<'a>>,
-    regions: &[Vec<MachineSize>],
-    is_good: PlacementTest<'_>,
-) -> Option<Placement> {
-    rings.map(|ring| Placement::of(regions, |_| ring)).find(|it| is_good(&it.assignments))
+    let largest = Layout::both(input, regions.len(), fewest(regions))[0];
+    largest.growing().map(|it| Placement::of(regions, it)).find(|it| is_good(&it.assignments))
 }
 
 /// The machines of the region that has fewest.
@@ -254,17 +243,17 @@ fn fewest(regions: &[Vec<MachineSize>]) -> usize {
     regions.iter().map(Vec::len).min().expect("there is a region")
 }
 
-/// Puts every machine in the ring. Hubs share machines with workers only if that relieves a shortage of cores,
+/// Uses every machine that all regions have. Hubs share machines with workers only if that relieves a shortage of cores,
 /// and the second key-value copy is dropped if the disks cannot hold it.
 fn on_every_machine(input: &PlanInput, regions: &[Vec<MachineSize>]) -> Placement {
-    let place = |ring: Ring<'_>| Placement::of(regions, |machines| ring.filling(machines));
-    let within_disks = |ring: Ring<'_>| match place(ring) {
+    let place = |layout: Layout<'_>| Placement::of(regions, layout);
+    let within_disks = |layout: Layout<'_>| match place(layout) {
         placement if placement.utilization(Resource::Disk) <= 1.0 => placement,
-        _ => place(ring.with_copies(1)),
+        _ => place(layout.with_copies(1)),
     };
-    let mut rings = Ring::both(input, regions.len(), fewest(regions));
-    rings.truncate(if input.spread { 1 } else { 2 });
+    let mut layouts = Layout::both(input, regions.len(), fewest(regions));
+    layouts.truncate(if input.spread { 1 } else { 2 });
     let short = |placement: &Placement| placement.utilization(Resource::Cores).max(1.0);
-    let best = rings.into_iter().map(within_disks).min_by(|a, b| short(a).total_cmp(&short(b)));
+    let best = layouts.into_iter().map(within_disks).min_by(|a, b| short(a).total_cmp(&short(b)));
     best.expect("the machines were counted")
 }

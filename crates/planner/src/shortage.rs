@@ -5,12 +5,15 @@ use std::fmt;
 
 use crate::{Assignment, ExpectedLoad, RoleKind};
 
-/// Tail latency rises well before a CPU is saturated. The idle half also absorbs bursts, catch-up
-/// after a partition, and the kernel's network work.
+/// Tail latency rises well before a CPU is saturated. The idle half also absorbs bursts, and catch-up
+/// after a partition. The machine's work on packets may take some of it.
 const BUSIEST_CORES: f64 = 0.5;
+const BUSIEST_CORES_WITH_PACKETS: f64 = 0.75;
 /// The highest utilization of a role's own thread by its work. The thread also has its fixed
 /// overhead, and must be able to catch up at several times its usual rate.
-pub(crate) const BUSIEST_THREAD: f64 = 0.3;
+const BUSIEST_THREAD: f64 = 0.3;
+/// A gateway never has to catch up. It needs room only for twice its load.
+const BUSIEST_GATEWAY_THREAD: f64 = 0.45;
 /// The rest of a disk is its reserve, and room for compaction.
 const FULLEST_DISK: f64 = 14.0 / 16.0;
 /// A node gives its logs no more than this when it has other things to keep.
@@ -43,8 +46,13 @@ impl Assignment {
         match resource {
             Resource::Disk => demand.disk / (disk * FULLEST_DISK),
             Resource::Memory => demand.memory / (cores * MEMORY_PER_CORE * FULLEST_MEMORY),
-            Resource::Cores => demand.cores / (cores * BUSIEST_CORES),
-            Resource::Thread => demand.thread / BUSIEST_THREAD,
+            Resource::Cores => {
+                let with_packets = (demand.cores + demand.network) / BUSIEST_CORES_WITH_PACKETS;
+                with_packets.max(demand.cores / BUSIEST_CORES) / cores
+            }
+            Resource::Thread => {
+                (demand.thread / BUSIEST_THREAD).max(demand.gateway_thread / BUSIEST_GATEWAY_THREAD)
+            }
             // A disk that is already full is counted as having a little left.
             Resource::Backlog => {
                 let left = disk * FULLEST_DISK - demand.disk;
@@ -59,7 +67,7 @@ impl Assignment {
 
     fn explanation(&self, resource: Resource, load: &ExpectedLoad) -> String {
         let (Self { demand, size, .. }, utilization) = (self, self.utilization(resource));
-        let (cores, has) = (demand.cores, size.cores);
+        let (cores, has) = (demand.cores + demand.network, size.cores);
         match resource {
             Resource::Disk => format!(
                 "needs {:.0} GiB of disk for its data and {} minutes of writes, and has {}",
@@ -78,7 +86,7 @@ impl Assignment {
             }
             Resource::Thread => format!(
                 "has a role whose work alone takes {:.0}% of its one thread, so latency will be high",
-                demand.thread * 100.0
+                demand.thread.max(demand.gateway_thread) * 100.0
             ),
             Resource::Backlog => format!(
                 "can keep the log for an outage of {:.1} minutes, not {}; after a longer one, the \

@@ -1,10 +1,10 @@
 use std::collections::BTreeSet;
 use std::time::Duration;
 
-use meridian_model::cluster::{NodeConfig, RoleName, Shards};
-use meridian_model::{Cluster, ClusterId, Peer, Region, StoreKind};
+use meridian_model::cluster::{NodeConfig, RoleName};
+use meridian_model::{Cluster, ClusterId, Peer, Region, StoreKind, Stripe};
 use meridian_planner::{
-    ClusterPlan, ExpectedLoad, MachineSize, PlanError, PlanInput, Resource, RoleKind, plan,
+    ClusterPlan, Costs, ExpectedLoad, MachineSize, PlanError, PlanInput, Resource, RoleKind, plan,
     plan_for_size,
 };
 use proptest::prelude::*;
@@ -58,30 +58,27 @@ fn large_machines(workers: usize, disk_gb: u32) -> Vec<MachineSize> {
 /// The first region's machines that are used: those that are only hubs, and the others.
 fn cores_used(plan: &ClusterPlan) -> [Vec<u16>; 2] {
     let assignments = plan.assignments[..plan.assignments.len() / REGIONS.len()].iter();
-    let with = |alone| assignments.clone().filter(move |it| (it.roles.len() == 1) == alone);
+    let with = |alone| assignments.clone().filter(move |it| matches!(it.roles[..], [(RoleName::Hub, _)]) == alone);
     [true, false].map(|alone| with(alone).map(|assignment| assignment.size.cores).collect())
 }
 
 #[test]
-fn the_peak_on_eleven_machines_is_the_layout_that_was_made_by_hand() {
+fn the_second_key_value_copy_is_given_up_if_the_disks_cannot_hold_it() {
     let span = Duration::from_mins(5);
     for (entities, copies) in [(1e7, 2), (3e8, 1), (ExpectedLoad::PEAK.entities, 1)] {
         let load = ExpectedLoad { entities, span, ..ExpectedLoad::PEAK };
-        let plan = plan_each(load, &large_machines(8, 24));
-        assert_eq!(cores_used(&plan), [vec![4; 3], vec![8; 8]]);
-        let (shape, shards) = (plan.shape, Shards { kv: 16, ..Shards::each(8) });
-        assert_eq!((shape.stripes, shape.shards), (8, shards));
-        assert_eq!((shape.copies, shape.ordinary), (copies, 8));
+        let plan = plan_each(load, &large_machines(9, 24));
+        assert_eq!(cores_used(&plan), [vec![4; 3], vec![8; 9]]);
+        assert_eq!(plan.shape.copies, copies);
         assert_eq!(short_of(&plan).contains(&Resource::Disk), entities > 4e8);
     }
 }
 
 #[test]
 fn a_load_is_split_no_further_once_it_fits() {
-    for (scale, hubs, workers) in [(0.1, 0, 3), (0.4, 3, 4), (1.0, 3, 8)] {
+    for (scale, machines) in [(0.1, 3), (0.4, 7), (1.0, 13)] {
         let plan = plan_each(ExpectedLoad::PEAK.scaled(scale), &large_machines(20, 500));
-        assert_eq!(cores_used(&plan), [vec![4; hubs], vec![8; workers]], "at {scale}");
-        assert_eq!(plan.shortages, []);
+        assert_eq!((plan.assignments.len() / 3, plan.shortages), (machines, vec![]), "at {scale}");
     }
 }
 
@@ -94,16 +91,28 @@ fn hubs_share_machines_when_the_workers_would_be_too_few() {
     }
 }
 
+fn fed_from_afar(plan: &ClusterPlan) -> usize {
+    let is_stray = |roles: &[RoleName], role: &RoleName| match *role {
+        RoleName::Store(kind, shard) => {
+            !roles.contains(&RoleName::Stripe(plan.cluster.shard_stripe(kind, shard)))
+        }
+        _ => false,
+    };
+    let nodes = plan.cluster.nodes().iter();
+    nodes.map(|node| node.roles.iter().filter(|role| is_stray(&node.roles, role)).count()).sum()
+}
+
 #[test]
-fn the_machines_that_it_asks_for_are_enough_and_one_fewer_are_not() {
-    for (cores, disk_gb, express) in [(8, 200, false), (2, 8, true)] {
+fn the_machines_that_it_asks_for_are_enough_and_one_fewer_are_short_or_feed_a_store_from_afar() {
+    for (cores, disk_gb) in [(8, 200), (4, 22), (2, 8), (1, 22)] {
         let (input, size) = (PlanInput::new(ExpectedLoad::PEAK), MachineSize { cores, disk_gb });
         let plan = plan_for_size(ClusterId(1), &input, &REGIONS, size).unwrap();
-        assert_eq!((short_of(&plan), plan.shape.express > 0), (vec![], express));
+        assert_eq!(short_of(&plan), []);
         assert!(plan.shape.stripes <= 16);
         let input = PlanInput { spread: true, copies: Some(plan.shape.copies), ..input };
         let fewer = vec![vec![size; plan.assignments.len() / 3 - 1]; 3];
-        assert_ne!(plan_regions(&input, &fewer).unwrap().shortages, []);
+        let fewer = plan_regions(&input, &fewer).unwrap();
+        assert!(fewer.shortages != [] || fed_from_afar(&fewer) > fed_from_afar(&plan));
     }
 }
 
@@ -127,11 +136,11 @@ fn the_smallest_cluster_is_not_split_and_has_every_lane_on_one_machine() {
 fn each_thing_that_can_be_short_is_named() {
     let light = ExpectedLoad::PEAK.scaled(0.001);
     let outage = Duration::from_hours(48);
-    let three = sized(&[4, 4, 4]);
+    let three = sized(&[8, 8, 8]);
     let cases = [
         (ExpectedLoad { entities: 1e8, ..light }, Resource::Disk, "GiB of disk for its data"),
         (ExpectedLoad { outage, ..light }, Resource::Backlog, "minutes, not 2880"),
-        (ExpectedLoad { gets: 1e6, ..light }, Resource::Cores, "cannot keep up"),
+        (ExpectedLoad { gets: 2e6, ..light }, Resource::Cores, "cannot keep up"),
         (ExpectedLoad { gets: 2e5, ..light }, Resource::Thread, "of its one thread"),
     ];
     assert_eq!(plan_each(light, &three).shortages, []);
@@ -148,96 +157,68 @@ fn spread(load: ExpectedLoad) -> PlanInput {
     PlanInput { spread: true, ..PlanInput::new(load) }
 }
 
+fn spread_over(machines: usize, cores: u16, load: ExpectedLoad) -> ClusterPlan {
+    let machines = vec![vec![MachineSize { cores, disk_gb: 500 }; machines]; 3];
+    plan_regions(&spread(load), &machines).unwrap()
+}
+
 #[test]
-fn more_machines_add_no_roles_and_take_what_no_transaction_waits_for() {
+fn more_machines_add_no_roles_and_are_spares() {
     for scale in [0.0, 0.1, 1.0] {
-        let on = |count| {
-            let machines = vec![vec![MachineSize { cores: 4, disk_gb: 500 }; count]; 3];
-            plan_regions(&spread(ExpectedLoad::PEAK.scaled(scale)), &machines).unwrap()
-        };
-        let (few, many) = (on(36), on(333));
+        let [few, many] = [36, 333].map(|it| spread_over(it, 4, ExpectedLoad::PEAK.scaled(scale)));
         assert_eq!((few.shape, &many.shortages), (many.shape, &vec![]));
-        for assignment in &many.assignments {
-            let runs = |kind| assignment.roles.iter().any(|it| it.1 == RoleKind::Store(kind));
-            let is_alone = assignment.roles.len() == 1;
-            assert!(is_alone || !(runs(StoreKind::Index) || runs(StoreKind::Archive)));
-        }
+        let used = |plan: &ClusterPlan| plan.assignments.iter().filter(|it| it.roles != []).count();
+        assert_eq!(used(&few), used(&many));
     }
 }
 
-fn assert_two_lanes_feed_each_kv_shard(cluster: &Cluster) {
-    for shard in cluster.shards(StoreKind::Kv) {
-        let region = Region(0);
-        let stripe = cluster.shard_stripe(StoreKind::Kv, shard);
-        let copies = Vec::from_iter(cluster.copies(region, StoreKind::Kv, shard));
-        let feeds = cluster.lanes().map(|lane| cluster.host(Peer::Stripe { region, stripe, lane }));
-        let feeding = feeds.filter(|host| copies.iter().any(|copy| cluster.host(*copy) == *host));
-        assert_eq!((copies.len(), feeding.count()), (2, 2), "two copies, fed by two lanes");
-    }
+/// The machines of the first region that run a replica of the stripe.
+fn cell_of(cluster: &Cluster, stripe: Stripe) -> BTreeSet<usize> {
+    let replica = |lane| cluster.host(Peer::Stripe { region: Region(0), stripe, lane });
+    cluster.lanes().filter_map(replica).collect()
 }
 
 #[test]
-fn eleven_machines_under_a_light_load_keep_hubs_alone_and_each_workers_stores_beside_their_stripe()
-{
-    for scale in [0.0, 0.1] {
-        let machines = vec![vec![MachineSize { cores: 4, disk_gb: 500 }; 11]; 3];
-        let plan = plan_regions(&spread(ExpectedLoad::PEAK.scaled(scale)), &machines).unwrap();
-        assert_two_lanes_feed_each_kv_shard(&plan.cluster);
-        let (hubs, others) = plan.cluster.nodes()[..11].split_at(3);
-        assert!(hubs.iter().all(|node| node.roles == [RoleName::Hub]));
-        for NodeConfig { roles, .. } in others {
-            for role in roles {
-                if let RoleName::Store(kind @ (StoreKind::Kv | StoreKind::Stream), shard) = *role {
-                    let feed = RoleName::Stripe(plan.cluster.shard_stripe(kind, shard));
-                    assert!(
-                        roles.contains(&feed) && roles.contains(&RoleName::Gateway),
-                        "{roles:?}"
-                    );
-                }
+fn whole_cells_share_no_machine_and_feed_every_store_from_its_own() {
+    // On machines of one core the load is far too heavy, and every machine is a worker.
+    let loads = [(11, 4, 0.0), (11, 4, 0.3), (36, 4, 1.0), (18, 1, 1.5), (33, 1, 1.5)];
+    for (machines, cores, scale) in loads {
+        let plan = spread_over(machines, cores, ExpectedLoad::PEAK.scaled(scale));
+        let cluster = &plan.cluster;
+        assert!(cluster.nodes()[..3].iter().all(|node| node.roles == [RoleName::Hub]));
+        let cells = BTreeSet::from_iter(cluster.stripes().map(|it| cell_of(cluster, it)));
+        assert_eq!(BTreeSet::from_iter(cells.iter().flatten()).len(), 3 * cells.len());
+        for kind in StoreKind::ALL {
+            for shard in cluster.shards(kind) {
+                let cell = cell_of(cluster, cluster.shard_stripe(kind, shard));
+                let copies = cluster.copies(Region(0), kind, shard).into_iter();
+                let fed = copies.filter(|copy| cell.contains(&cluster.host(*copy).unwrap()));
+                assert_eq!(fed.count(), 1 + usize::from(kind == StoreKind::Kv), "of {machines}");
             }
         }
     }
 }
 
 #[test]
-fn eleven_machines_that_are_all_needed_are_three_hubs_and_eight_like_workers() {
-    for scale in [1.0, 1.5] {
-        let machines = vec![vec![MachineSize { cores: 4, disk_gb: 500 }; 11]; 3];
-        let plan = plan_regions(&spread(ExpectedLoad::PEAK.scaled(scale)), &machines).unwrap();
-        assert!(plan.shape.stripes >= 8);
-        assert_two_lanes_feed_each_kv_shard(&plan.cluster);
-        let (hubs, workers) = plan.cluster.nodes()[..11].split_at(3);
-        assert!(hubs.iter().all(|node| node.roles == [RoleName::Hub]));
-        for node in workers {
-            assert_eq!(node.roles.len(), workers[0].roles.len());
-            assert!(node.roles.contains(&RoleName::Gateway));
-            let feeds = node.roles.iter().filter_map(|role| match *role {
-                RoleName::Store(kind, shard) => Some(plan.cluster.shard_stripe(kind, shard)),
-                _ => None,
-            });
-            assert!(feeds.clone().count() >= StoreKind::ALL.len());
-            assert!(feeds.map(RoleName::Stripe).all(|feed| node.roles.contains(&feed)));
-        }
-    }
+fn machines_that_are_needed_only_for_their_disks_add_no_gateways() {
+    let input = PlanInput::new(ExpectedLoad::PEAK);
+    let [large, small] = [500, 22].map(|disk_gb| {
+        plan_for_size(ClusterId(1), &input, &REGIONS, MachineSize { cores: 4, disk_gb }).unwrap()
+    });
+    assert!(2 * small.assignments.len() > 3 * large.assignments.len());
+    let gateways = |plan: &ClusterPlan| (plan.shape.express, plan.shape.ordinary);
+    assert_eq!(gateways(&small), gateways(&large));
 }
 
 #[test]
-fn up_to_three_workers_for_each_stripe_feed_every_store_from_its_own_machine() {
-    for workers in [17, 24, 32, 33, 35, 48] {
-        // The load is so heavy that no smaller ring carries it, and every machine is a worker.
-        let machines = vec![vec![MachineSize { cores: 1, disk_gb: 500 }; workers]; 3];
-        let input = PlanInput { copies: Some(2), ..spread(ExpectedLoad::PEAK.scaled(1.5)) };
-        let cluster = plan_regions(&input, &machines).unwrap().cluster;
-        assert_two_lanes_feed_each_kv_shard(&cluster);
-        for NodeConfig { name, roles, .. } in cluster.nodes() {
-            for role in roles {
-                if let RoleName::Store(kind, shard) = *role {
-                    let feed = RoleName::Stripe(cluster.shard_stripe(kind, shard));
-                    assert!(roles.contains(&feed), "{role} on {name}, of {workers} workers");
-                }
-            }
-        }
-    }
+fn a_machine_has_room_for_the_packets_of_its_calls() {
+    let size = MachineSize { cores: 1, disk_gb: 500 };
+    let [free, costly] = [0.0, Costs::default().packet_us].map(|packet_us| {
+        let costs = Costs { packet_us, ..Costs::default() };
+        let input = PlanInput { costs, ..PlanInput::new(ExpectedLoad::PEAK) };
+        plan_for_size(ClusterId(1), &input, &REGIONS, size).unwrap().shape
+    });
+    assert!(costly.ordinary > free.ordinary && costly.express > free.express);
 }
 
 #[test]
@@ -257,6 +238,9 @@ fn a_groups_replicas_are_in_three_zones_though_the_machines_are_listed_zone_by_z
             let hosts = cluster.nodes().iter().filter(|node| node.roles.contains(&role));
             assert_eq!(BTreeSet::from_iter(hosts.map(|node| &node.zone)).len(), 3, "{role}");
         }
+        let express = Vec::from_iter(cluster.nodes().iter().filter(|node| node.express));
+        let zones = BTreeSet::from_iter(express.iter().map(|node| &node.zone));
+        assert_eq!(zones.len(), express.len().min(3), "express gateways are spread too");
     }
     let uneven = plan(ClusterId(1), &spread(ExpectedLoad::PEAK), &in_zones("aaaaaabc"));
     assert!(!uneven.unwrap().are_zones_apart);

@@ -63,7 +63,8 @@ impl Placement {
         Ok(())
     }
 
-    /// Queues a move for each of a node's roles that can have one, and fails if any cannot. Its
+    /// Queues a move for each of a node's roles that can have one, and fails if any cannot. Its stores go
+    /// beside replicas of their stripes where they can. Its
     /// gateway stays if no other node is fit for it. So does a leaving node's copy in PostgreSQL, to be
     /// dropped, unless another node has its schema.
     pub fn evacuate(&mut self, node: usize) -> Result<(), ChangeError> {
@@ -88,7 +89,9 @@ impl Placement {
             }
             targets.sort_by_cached_key(|to| {
                 let (is_taken, load) = (self.is_hubs_own(*to), self.load(*to, weight(role)));
-                (self.gives_up_a_zone(role, *to), is_taken, self.shares_zone(role, *to), load)
+                let (in_one_zone, from_afar) =
+                    (self.shares_zone(role, *to), !self.feeds(*to, role));
+                (self.gives_up_a_zone(role, *to), is_taken, in_one_zone, from_afar, load)
             });
             if !has_data(role) {
                 let names = |to: &usize| self.balancer_names.get(to)?.as_ref().map(BTreeSet::len);
@@ -143,19 +146,64 @@ impl Placement {
         let mut unfilled = nodes.to_vec();
         while let Some(&node) = unfilled.iter().min_by_key(|node| self.load(**node, 0)) {
             let mut donors = Vec::from_iter(self.cluster.nodes_in(self.cluster.region_of(node)));
+            donors.retain(|donor| !nodes.contains(donor));
             donors.sort_by_cached_key(|donor| Reverse(self.load(*donor, 0)));
-            let is_gain = |donor: usize, role: Peer| {
-                matches!(role, Peer::Stripe { .. } | Peer::Store { .. })
-                    && self.is_lasting(role)
-                    && self.load(node, weight(role)) < self.load(donor, 0)
-                    && self.may_take(role, node).is_ok()
+            let give = |donor: usize, roles: Vec<Peer>| {
+                let mut plan = self.clone();
+                for role in roles {
+                    // A node that runs stripes takes no store of another stripe.
+                    let is_gain = plan.load(node, weight(role)) < plan.load(donor, 0)
+                        && (plan.feeds(node, role) || !plan.runs_a_stripe(node));
+                    is_gain.then(|| plan.queue(role, &[node]).ok())??;
+                }
+                Some(plan)
             };
-            let gift = |donor: &usize| {
-                self.staying_on(*donor).into_iter().find(|role| is_gain(*donor, *role))
-            };
-            match donors.iter().filter(|donor| !nodes.contains(donor)).find_map(gift) {
-                Some(role) => self.queue(role, &[node]).expect("the node may take it"),
+            let gift =
+                |donor: &usize| self.gifts(*donor).into_iter().find_map(|it| give(*donor, it));
+            match donors.iter().find_map(gift) {
+                Some(plan) => *self = plan,
                 None => unfilled.retain(|other| *other != node),
+            }
+        }
+    }
+
+    /// What a node could give up, the best first: each stripe replica with the stores that it feeds
+    /// there, and then each store alone.
+    fn gifts(&self, donor: usize) -> Vec<Vec<Peer>> {
+        let roles = self.staying_on(donor);
+        let stores = roles.iter().copied().filter(|it| self.is_lasting(*it));
+        let stores = stores.filter_map(|store| Some((store, self.stripe_of(store)?)));
+        let with_stores = roles.iter().filter_map(|replica| {
+            let Peer::Stripe { stripe, .. } = replica else { return None };
+            let fed = stores.clone().filter(|(_, it)| it == stripe).map(|(store, _)| store);
+            Some([*replica].into_iter().chain(fed).collect())
+        });
+        with_stores.chain(stores.clone().map(|(store, _)| vec![store])).collect()
+    }
+
+    /// Queues a move for each store that is fed from another node, to a node with a replica of its
+    /// stripe. No node is made much busier than the busiest of its region was. A store stays if its
+    /// node runs no stripe, since that node is there for its stores.
+    pub fn gather(&mut self) {
+        for region in self.cluster.regions() {
+            let mut workers = Vec::from_iter(self.cluster.nodes_in(region));
+            workers.retain(|node| self.runs_a_stripe(*node));
+            let busiest = workers.iter().map(|node| self.load(*node, 0)).max().unwrap_or(0);
+            // Each move makes room for another, so this goes round until it has queued none.
+            let mut queued = None;
+            while queued.replace(self.changes.len()) != Some(self.changes.len()) {
+                for &from in &workers {
+                    let mut strays = self.staying_on(from);
+                    strays.retain(|it| self.is_lasting(*it) && !self.feeds(from, *it));
+                    for store in strays {
+                        let load = |to: &usize| self.load(*to, weight(store));
+                        let mut targets = workers.clone();
+                        targets.retain(|to| self.feeds(*to, store) && load(to) <= busiest * 3 / 2);
+                        targets.sort_by_cached_key(load);
+                        // A store that no node can take stays where it is.
+                        let _ = self.queue(store, &targets);
+                    }
+                }
             }
         }
     }
@@ -304,6 +352,22 @@ impl Placement {
     fn load(&self, node: usize, extra: u32) -> u32 {
         let own = self.cluster.eventual_roles(node).filter(|role| self.is_lasting(*role));
         self.per_core(node, own.map(weight).sum::<u32>() + extra)
+    }
+
+    fn runs_a_stripe(&self, node: usize) -> bool {
+        self.cluster.eventual_roles(node).any(|role| matches!(role, Peer::Stripe { .. }))
+    }
+
+    /// The stripe that feeds a store.
+    fn stripe_of(&self, role: Peer) -> Option<Stripe> {
+        let Peer::Store { kind, shard, .. } = role else { return None };
+        Some(self.cluster.shard_stripe(kind, shard))
+    }
+
+    /// False for a store whose stripe will have no replica on the node, once every move has ended.
+    fn feeds(&self, node: usize, role: Peer) -> bool {
+        let mut roles = self.cluster.eventual_roles(node).map(RoleName::from);
+        self.stripe_of(role).is_none_or(|stripe| roles.any(|it| it == RoleName::Stripe(stripe)))
     }
 
     /// False for a store whose set is being replaced.

@@ -1,5 +1,6 @@
 //! Who counts as dead, and where roles go. The simulator tests the moves themselves.
 
+mod cells;
 mod waits;
 
 use std::time::Duration;
@@ -58,7 +59,7 @@ fn new_nodes_take_even_shares_and_nothing_more_when_asked_again() {
     plan.fill(&new);
     let (moves, counts) =
         (plan.changes.len(), new.iter().map(|it| plan.cluster.eventual_roles(*it).count()));
-    assert!(counts.clone().all(|count| (3..=5).contains(&count)), "{:?}", Vec::from_iter(counts));
+    assert!(counts.clone().all(|count| (4..=6).contains(&count)), "{:?}", Vec::from_iter(counts));
     plan.fill(&new);
     assert_eq!(plan.changes.len(), moves);
 }

@@ -67,13 +67,12 @@ fn on_eleven_nodes_a_region_writes_keep_the_beat_and_screens_are_not_asked() {
 fn the_cluster_that_is_advised_for_the_peak_sends_its_stores_few_bytes() {
     let (input, size) = (PlanInput::new(ExpectedLoad::PEAK), MachineSize { cores: 4, disk_gb: 22 });
     let plan = plan_for_size(ClusterId(1), &input, &["east", "central", "west"], size).unwrap();
-    assert!(plan.shape.express > 0, "its ring has several workers for each stripe");
     let cluster = plan.with_attributes(Attributes::freight()).cluster;
     let census = take(cluster, ExpectedLoad::PEAK.scaled(0.1), 200);
     assert!(census.bytes_to_stores < census.bytes / 10.0);
 }
 
-/// The planner lays it out, and the limits of several tests would be too easy for a smaller layout.
+/// The limits of several tests would be too easy for a smaller layout.
 #[test]
 fn eleven_per_region_is_three_hubs_and_eight_like_workers() {
     let cluster = eleven_per_region();

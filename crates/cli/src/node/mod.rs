@@ -56,6 +56,8 @@ pub(crate) enum NodeCommand {
     },
     /// Give up removing or replacing a node. Roles that have begun to move do not come back.
     Keep { name: String },
+    /// Move stores to the nodes of the stripes that feed them, so that less crosses the network.
+    Gather,
 }
 
 pub(crate) async fn run(context: &GlobalArgs, command: NodeCommand) -> Result<Exit> {
@@ -86,6 +88,7 @@ pub(crate) async fn run(context: &GlobalArgs, command: NodeCommand) -> Result<Ex
     let mut text: String = outcomes.collect();
     text.extend(request.leaver.iter().map(|name| format!("{name} has been removed.\n")));
     text.extend(request.kept.iter().map(|name| format!("{name} stays.\n")));
+    text.extend(request.gathers.then(|| format!("Stores moved: {}.\n", moves.len())));
     context.print(&json!({"added": added, "removed": request.leaver, "moves": moves}), &text);
     Ok(Exit::Success)
 }
@@ -124,6 +127,7 @@ impl NodeCommand {
                 request.leaver = Some(old.name.clone());
             }
             Self::Keep { name } => request.kept = Some(name),
+            Self::Gather => request.gathers = true,
         }
         Ok(request)
     }

@@ -6,7 +6,7 @@ use std::net::{ToSocketAddrs, UdpSocket};
 use anyhow::{Context, Result, ensure};
 use meridian_admin::ClusterStatus;
 use meridian_model::cluster::{Change, Membership, Move, NodeConfig, RoleName};
-use meridian_model::{Cluster, Region, StoreKind};
+use meridian_model::{Cluster, Peer, Region, StoreKind};
 use meridian_steward::{DiskUse, Placement};
 use meridian_stores::postgres::PgShard;
 
@@ -22,11 +22,16 @@ pub(super) struct NodeRequest {
     /// Its roles go to the newcomer, if there is one.
     pub(super) leaver: Option<String>,
     pub(super) kept: Option<String>,
+    /// Whether stores move beside their stripes, in every region.
+    pub(super) gathers: bool,
 }
 
 impl NodeRequest {
     /// Those whose roles are to move.
     pub(super) fn regions(&self, cluster: &Cluster) -> Vec<Region> {
+        if self.gathers {
+            return cluster.regions().collect();
+        }
         let leaver = self.leaver.as_ref().and_then(|name| cluster.node_named(name));
         let leaver = leaver.filter(|node| cluster.membership(*node) != Membership::Removed);
         let nodes = self.newcomers.iter().chain(leaver.map(|node| &cluster.nodes()[node]));
@@ -65,6 +70,9 @@ impl NodeRequest {
                 let _ = plan.apply(Change::AddGateway(node));
             }
             plan.fill(&new);
+        }
+        if self.gathers {
+            plan.gather();
         }
         if self.adds_sql_copy {
             self.add_sql_copy(&mut plan, &new)?;
@@ -147,7 +155,8 @@ impl NodeRequest {
 
     pub(super) fn involves(&self, cluster: &Cluster, it: &Move) -> bool {
         let name = |node: usize| &cluster.nodes()[node].name;
-        self.newcomers.iter().any(|node| node.name == *name(it.to))
+        (self.gathers && matches!(it.role, Peer::Store { .. }) && !it.is_repair)
+            || self.newcomers.iter().any(|node| node.name == *name(it.to))
             || self.leaver.iter().chain(&self.kept).any(|node| node == name(it.from))
     }
 }

@@ -10,6 +10,7 @@ mod damage;
 mod faults;
 mod founding;
 mod full_disks;
+mod gathering;
 mod harness;
 mod hot;
 mod ids;

@@ -4,7 +4,7 @@ use anyhow::Result;
 use meridian_admin::new_cluster_id;
 use meridian_model::Attributes;
 use meridian_model::cluster::{ClusterFile, NodeConfig};
-use meridian_planner::{ExpectedLoad, MachineSize, PlanInput, RoleKind, plan};
+use meridian_planner::{Costs, ExpectedLoad, MachineSize, PlanInput, RoleKind, plan};
 
 /// A region needs a node for each replica. Few, large nodes are the cheapest, because roles on one
 /// node talk without a socket.
@@ -49,6 +49,8 @@ impl<'a> LocalLayout<'a> {
             self.regions.iter().flat_map(|it| (1..=self.nodes).map(move |nth| machine(it, nth)));
         let input = PlanInput {
             spread: true,
+            // A process pays for its own packets on the loopback interface.
+            costs: Costs { packet_us: 0.0, ..Costs::default() },
             fewest_stripes: self.fewest_stripes,
             ..PlanInput::new(self.load)
         };
