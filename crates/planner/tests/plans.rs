@@ -58,7 +58,9 @@ fn large_machines(workers: usize, disk_gb: u32) -> Vec<MachineSize> {
 /// The first region's machines that are used: those that are only hubs, and the others.
 fn cores_used(plan: &ClusterPlan) -> [Vec<u16>; 2] {
     let assignments = plan.assignments[..plan.assignments.len() / REGIONS.len()].iter();
-    let with = |alone| assignments.clone().filter(move |it| matches!(it.roles[..], [(RoleName::Hub, _)]) == alone);
+    let with = |alone| {
+        assignments.clone().filter(move |it| matches!(it.roles[..], [(RoleName::Hub, _)]) == alone)
+    };
     [true, false].map(|alone| with(alone).map(|assignment| assignment.size.cores).collect())
 }
 
