@@ -114,7 +114,7 @@ fn the_machines_that_it_asks_for_are_enough_and_one_fewer_are_short_or_feed_a_st
         let input = PlanInput { spread: true, copies: Some(plan.shape.copies), ..input };
         let fewer = vec![vec![size; plan.assignments.len() / 3 - 1]; 3];
         let fewer = plan_regions(&input, &fewer).unwrap();
-        assert!(fewer.shortages != [] || fed_from_afar(&fewer) > fed_from_afar(&plan));
+        assert!(!fewer.shortages.is_empty() || fed_from_afar(&fewer) > fed_from_afar(&plan));
     }
 }
 
@@ -169,7 +169,8 @@ fn more_machines_add_no_roles_and_are_spares() {
     for scale in [0.0, 0.1, 1.0] {
         let [few, many] = [36, 333].map(|it| spread_over(it, 4, ExpectedLoad::PEAK.scaled(scale)));
         assert_eq!((few.shape, &many.shortages), (many.shape, &vec![]));
-        let used = |plan: &ClusterPlan| plan.assignments.iter().filter(|it| it.roles != []).count();
+        let used =
+            |plan: &ClusterPlan| plan.assignments.iter().filter(|it| !it.roles.is_empty()).count();
         assert_eq!(used(&few), used(&many));
     }
 }
