@@ -175,6 +175,8 @@ fn status(cluster: &Cluster, index: usize, count: u64) -> NodeStatus {
             waiting,
             queued: 0,
             hedges: 0,
+            slow_nodes: Vec::new(),
+            sends_clients_away: false,
             undecided: Vec::new(),
         }),
     };

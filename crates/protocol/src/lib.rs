@@ -19,6 +19,7 @@ mod preemption;
 pub mod rebuild;
 pub mod records;
 mod role;
+mod slow_machines;
 pub mod status;
 pub mod timing;
 mod trouble;
@@ -42,6 +43,7 @@ pub use message::{
 pub use outline::BatchOutline;
 pub use preemption::Preemption;
 pub use role::{AdminCommand, BootId, DateStep, Effect, Input, Role, SendTo};
+pub use slow_machines::{GatewayPing, SlowMachineReport};
 pub use trouble::Trouble;
 pub use unpacked::{UnpackedBatch, WriteSlice};
 pub use unreadable::{OrUnreadable, UnreadableRecord};

@@ -264,6 +264,12 @@ pub struct GatewayStatus {
     pub refused: Vec<(Resource, u64)>,
     /// The gets that it has sent to a second copy because the first was late, since it started.
     pub hedges: u64,
+    /// The nodes that most hubs of its region have found to be far slower than the others.
+    #[serde(default)]
+    pub slow_nodes: Vec<String>,
+    /// Its own node is one of those, and the other gateways have room for its clients.
+    #[serde(default)]
+    pub sends_clients_away: bool,
     pub undecided: Vec<Undecided>,
 }
 

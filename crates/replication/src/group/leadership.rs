@@ -124,6 +124,11 @@ impl RaftGroup {
         self.members[self.me].fitness.obstacles.cannot_write |= low_on_disk;
     }
 
+    /// A replica whose machine is far slower than its region's others counts as always stalling.
+    pub fn set_on_slow_machine(&mut self, is_slow: bool) {
+        self.stall_detector.is_on_slow_machine = is_slow;
+    }
+
     pub(super) fn fitness(&self) -> Fitness {
         self.members[self.me].fitness
     }

@@ -26,12 +26,13 @@ pub(super) struct StallDetector {
     tolerance: Duration,
     late_fraction: f32,
     rate_at_transfer: Option<(u16, Instant)>,
+    pub(super) is_on_slow_machine: bool,
 }
 
 impl StallDetector {
     pub(super) fn new(tape: TapeId) -> Self {
         let tolerance = if let TapeId::Batches(_) = tape { LATE_FOR_A_STRIPE } else { LATE };
-        Self { tolerance, late_fraction: 0.0, rate_at_transfer: None }
+        Self { tolerance, late_fraction: 0.0, rate_at_transfer: None, is_on_slow_machine: false }
     }
 
     pub(super) fn on_tick(&mut self, now: Instant, due: Instant, is_disk_late: bool) {
@@ -46,6 +47,7 @@ impl StallDetector {
     /// See [`meridian_protocol::Fitness::stall_rate`].
     pub(super) fn stall_rate(&self) -> u16 {
         ((1_000.0 * self.late_fraction) as u16)
+            .max(if self.is_on_slow_machine { 1_000 } else { 0 })
             .max(self.rate_at_transfer.map_or(0, |(rate, _)| rate))
     }
 

@@ -58,6 +58,7 @@ impl Gateway {
                 self.on_progress(now, lane, *progress);
             }
             Message::Progress(progress) => self.on_progress(now, lane, progress),
+            Message::SlowMachines(report) => self.slow.machines.hear(now, lane, report),
             Message::HotFields(fields) => log.on_hot_fields(now, fields),
             Message::Pauses(pauses) => self.on_pauses(now, pauses),
             Message::TurnSignals(signals, end) if region.reach(end).is_some() => {

@@ -21,6 +21,7 @@ mod quotas;
 mod resharding;
 mod retention;
 mod revocation;
+mod slow_machine;
 mod stamps;
 mod starting;
 mod turns;

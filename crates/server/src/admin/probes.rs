@@ -9,6 +9,7 @@ use std::time::Duration;
 use axum::http::StatusCode;
 use meridian_model::cluster::RoleName;
 use meridian_model::{Cluster, Peer};
+use meridian_protocol::status::Status;
 use meridian_steward::NodeMessage;
 
 use super::Admin;
@@ -33,16 +34,21 @@ pub(super) async fn readiness(admin: &Admin) -> ProbeAnswer {
             stopped.map(|it| format!("{} is stopped, to be moved\n", RoleName::from(it.role)))
         }
     };
-    probe(admin, wait, |role| !cluster.is_in_reserve(*role)).await
+    probe(admin, &admin.roles().await, wait, |role| !cluster.is_in_reserve(*role))
 }
 
-/// Passes while the gateway can serve anything, whatever the roles beside it are doing.
+/// Passes while the gateway can serve anything, whatever the roles beside it are doing, unless the hubs
+/// have found that its machine is slow and that the other gateways have room for its clients.
 pub(super) async fn serving(admin: &Admin) -> ProbeAnswer {
     let is_gateway = |peer: &Peer| matches!(peer, Peer::Gateway { .. });
     if !admin.layout().inboxes.keys().any(is_gateway) {
         return (StatusCode::SERVICE_UNAVAILABLE, "this node has no gateway\n".into());
     }
-    probe(admin, isolation(admin).map(Into::into), is_gateway).await
+    let roles = admin.roles().await;
+    let sends_clients_away = |role: &RoleStatus| matches!(&role.status, Some(Status::Gateway(it)) if it.sends_clients_away);
+    let slowness = "this node is far slower than the others of its region\n";
+    let wait = isolation(admin).or(roles.iter().any(sends_clients_away).then_some(slowness));
+    probe(admin, &roles, wait.map(Into::into), is_gateway)
 }
 
 /// One hub would keep its gateway in touch, though it takes most of them to write. Without those, a node
@@ -90,11 +96,15 @@ fn has_a_store(cluster: &Cluster, node: usize) -> bool {
 }
 
 /// It fails if the node itself has something to `wait` for.
-async fn probe(admin: &Admin, wait: Option<String>, counts: impl Fn(&Peer) -> bool) -> ProbeAnswer {
+fn probe(
+    admin: &Admin,
+    roles: &[RoleStatus],
+    wait: Option<String>,
+    counts: impl Fn(&Peer) -> bool,
+) -> ProbeAnswer {
     if admin.is_stopping.load(Ordering::Relaxed) {
         return (StatusCode::SERVICE_UNAVAILABLE, "stopping\n".into());
     }
-    let roles = admin.roles().await;
     let trouble = |role: &RoleStatus| {
         role.trouble().map(|trouble| format!("{} {trouble}\n", RoleName::from(role.peer)))
     };

@@ -44,6 +44,7 @@ impl ThreadUsage {
 pub(crate) struct BusyTime {
     last: Option<ThreadUsage>,
     total: Duration,
+    running: Duration,
 }
 
 impl BusyTime {
@@ -51,7 +52,13 @@ impl BusyTime {
         let now = ThreadUsage::read();
         if let Some(last) = self.last.replace(now).filter(|last| last.thread == now.thread) {
             self.total += (now.ran + now.waited).saturating_sub(last.ran + last.waited);
+            self.running += now.ran.saturating_sub(last.ran);
         }
         self.total
+    }
+
+    /// The part of the last [total](Self::total) for which the thread ran.
+    pub(crate) fn running(&self) -> Duration {
+        self.running
     }
 }

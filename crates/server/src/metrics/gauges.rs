@@ -96,6 +96,10 @@ impl Gauges {
                 set("waiting", waiting, gateway.waiting);
                 let help = "Large writes and transactions queued at a gateway";
                 set("heavy_queued", help, gateway.queued);
+                let help = "Nodes of a gateway's region that are far slower than the others";
+                set("slow_nodes", help, gateway.slow_nodes.len() as u64);
+                let help = "Whether a gateway sends its clients to others, since its node is slow";
+                set("sending_clients_away", help, gateway.sends_clients_away.into());
                 set("admission_queued", "Calls queued by admission control", gateway.admitting);
                 let help = "The standing queue between a verdict and the key-value stores";
                 self.set("queue_seconds", help, &role, gateway.queue.as_secs_f64());

@@ -15,6 +15,7 @@ mod recovery;
 mod replays;
 mod resends;
 mod returns;
+mod slow_machines;
 mod texts;
 mod two_regions;
 mod watches;

@@ -11,7 +11,7 @@ use meridian_model::{Peer, codec};
 use meridian_protocol::Message;
 
 use super::process::ProcessInput;
-use super::{Pid, SimEvent, World};
+use super::{Pid, SimEvent, SimRole, World};
 
 /// What a turn costs, and each input in it, apart from the bytes of messages.
 const TURN: Duration = Duration::from_micros(3);
@@ -51,6 +51,8 @@ pub(super) struct SharedCore {
     used: CoreUse,
     /// All the turns that have ended, and all the waits for a neighbour.
     busy: Duration,
+    /// The turns alone.
+    running: Duration,
     /// A neighbour has it until then.
     taken_until: Duration,
 }
@@ -82,9 +84,9 @@ impl World {
     }
 
     pub(crate) fn add_core(&mut self, users: Vec<Peer>, prices: Prices) {
-        let (is_busy, waiting, used, busy, taken_until) = Default::default();
+        let (is_busy, waiting, used, busy, running, taken_until) = Default::default();
         users.into_iter().for_each(|user| _ = self.core_users.insert(user, self.cores.len()));
-        self.cores.push(SharedCore { prices, is_busy, waiting, used, busy, taken_until });
+        self.cores.push(SharedCore { prices, is_busy, waiting, used, busy, running, taken_until });
     }
 
     /// Gives this process's core to a neighbour for a while. A turn that has begun still ends.
@@ -148,6 +150,9 @@ impl World {
         if let Some(volatile) = &mut process.volatile {
             let now = volatile.clock.read(self.queue.now());
             volatile.hosted.role().note_busy(now, self.cores[core].busy);
+            if let SimRole::Gateway(gateway) = &mut volatile.hosted {
+                gateway.note_running(now, self.cores[core].running);
+            }
         }
         let inputs = process.volatile.iter().flat_map(|it| &it.inbox);
         let for_inputs: Duration = inputs.map(|it| prices.of(it)).sum();
@@ -162,6 +167,7 @@ impl World {
             + prices.of_verdicts([learned, split]);
         self.queue.after(turn, SimEvent::CoreFree(core));
         self.cores[core].busy += turn;
+        self.cores[core].running += turn;
         let used = &mut self.cores[core].used;
         used.longest_turn = used.longest_turn.max(turn);
         used.reads_in_turns += read.in_turns;

@@ -74,6 +74,11 @@ impl Calls {
         }
     }
 
+    /// Ends a call that has not begun.
+    pub(crate) fn refuse(&mut self, caller: CallId, refusal: Error) {
+        self.finished.push((caller, Err(refusal)));
+    }
+
     /// Runs one step of a call, unless it has ended.
     fn drive(
         &mut self,

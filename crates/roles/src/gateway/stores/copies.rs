@@ -34,6 +34,8 @@ enum CopyPreference {
     Local,
     /// It is milliseconds late with an answer, which still beats any remote copy.
     Late,
+    /// The hubs have [found](crate::slow_machines) its machine to be slow.
+    OnSlowMachine,
     Remote,
     /// It answers, but even [pings](super::pings) take it longer than a remote copy.
     Sluggish,
@@ -66,6 +68,7 @@ pub(super) struct CopySelector {
     spares: BTreeMap<Shard, Vec<Peer>>,
     suspicions: BTreeMap<Peer, Suspicion>,
     sluggish: BTreeSet<Peer>,
+    pub(super) on_slow_machines: BTreeSet<Peer>,
     /// Since when each has been [awaited](Self::awaited) without a word.
     silences: BTreeMap<Peer, Instant>,
     /// When each copy last answered, and how far it had come.
@@ -105,6 +108,7 @@ impl CopySelector {
             spares: cluster.shards(StoreKind::Kv).map(with_spares).collect(),
             suspicions: BTreeMap::new(),
             sluggish: BTreeSet::new(),
+            on_slow_machines: BTreeSet::new(),
             silences: BTreeMap::new(),
             applied: UnorderedMap::default(),
             current: UnorderedMap::default(),
@@ -231,6 +235,7 @@ impl CopySelector {
             Some(Suspicion { is_slow: true, .. }) => CopyPreference::Slow,
             _ if copy.region() != self.home => CopyPreference::Remote,
             _ if self.sluggish.contains(&copy) => CopyPreference::Sluggish,
+            _ if self.on_slow_machines.contains(&copy) => CopyPreference::OnSlowMachine,
             Some(_) => CopyPreference::Late,
             None => CopyPreference::Local,
         }

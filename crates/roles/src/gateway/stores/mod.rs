@@ -159,6 +159,11 @@ impl Stores {
         self.router.answered(now, view.head(), from, id, answer)
     }
 
+    /// Asks the copies among these roles, whose machines are slow, last of those in the region.
+    pub(crate) fn avoid(&mut self, roles: BTreeSet<Peer>) {
+        self.router.copies.on_slow_machines = roles;
+    }
+
     pub(crate) fn on_disconnected(&mut self, now: Instant, copy: Peer) {
         self.router.copies.mark_slow(copy, now);
     }

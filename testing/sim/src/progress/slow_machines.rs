@@ -1,0 +1,199 @@
+//! A region goes round one machine that keeps stalling, and names none when all of them do.
+
+use std::cell::{Cell, RefCell};
+use std::collections::BTreeSet;
+use std::rc::Rc;
+
+use meridian_model::api::{At, Call, CallRequest, Code, Reply};
+use meridian_model::cluster::{ClusterFile, NodeConfig, RoleName};
+use meridian_model::{Key, Read, Selection, Shard, StoreKind};
+use meridian_protocol::status::{GatewayStatus, Status};
+use meridian_roles::gateway::CallerId;
+
+use super::noisy_fleet::{self, Noise};
+use super::*;
+use crate::clients::transact;
+use crate::faults::Nemesis;
+use crate::load::{SteadyLoad, TIMEOUT, serial_write, set_serial, shipment};
+use crate::oracle::CallContext;
+use crate::plan::{REGIONS, complete, demo_file};
+use crate::world::{Prices, World};
+
+/// For how many milliseconds a machine is stopped, and then runs.
+type Stalls = (u64, u64);
+const STARVED: Stalls = (23, 2);
+const STALLING: Stalls = (80, 40);
+
+/// Half of them only write, and half run transactions.
+const CLIENTS: u64 = 24;
+/// The time that the region has to go round a slow machine, and the time for which waits are measured.
+const GRACE: Duration = Duration::from_secs(8);
+const MEASURED: Duration = Duration::from_secs(4);
+/// How much longer than before the slowest hundredth may then wait.
+const ALLOWED: Duration = Duration::from_millis(8);
+
+/// Three hubs and three workers in each region. Two of the workers have a key-value copy.
+fn plan(gateways: usize) -> SimPlan {
+    let store = |kind| RoleName::Store(kind, Shard(0));
+    let others = [StoreKind::Index, StoreKind::Archive, StoreKind::Stream].map(store);
+    let mut hosted = vec![vec![store(StoreKind::Kv)], vec![store(StoreKind::Kv)], others.into()];
+    hosted.iter_mut().for_each(|roles| roles.push(RoleName::Stripe(Stripe(0))));
+    hosted[..gateways].iter_mut().for_each(|roles| roles.push(RoleName::Gateway));
+    hosted.extend(vec![vec![RoleName::Hub]; 3]);
+    let in_region = |region: &'static str| {
+        (1..).zip(hosted.clone()).map(move |(number, roles)| {
+            let (name, region) = (format!("{region}-{number}"), region.to_owned());
+            NodeConfig { name, region, roles, ..NodeConfig::default() }
+        })
+    };
+    let nodes = REGIONS.into_iter().flat_map(in_region).collect();
+    SimPlan::quiet(complete(ClusterFile { nodes, ..demo_file(1) }))
+}
+
+/// East's clients. As in the libraries, each keeps to one gateway until that is `unavailable`.
+#[derive(Clone)]
+struct Clients {
+    sim: Sim,
+    load: SteadyLoad,
+    is_on: Rc<Cell<bool>>,
+    /// The waits of writes, and of transactions.
+    waits: Rc<RefCell<[Vec<Duration>; 2]>>,
+    refusals: Rc<Cell<u64>>,
+}
+
+impl Clients {
+    async fn run(self, connection: u64) {
+        let (mut gateway, mut rng) = (connection as usize / 2, self.sim.rng());
+        while self.is_on.get() {
+            self.sim.sleep(rng.micros(0..=40_000)).await;
+            let (began, serial, kind) = (self.sim.now(), self.load.next(), connection as usize % 2);
+            let mut call = async |call| self.call(connection, &mut gateway, call).await;
+            if kind == 0 {
+                call(serial_write(shipment(serial % 64), serial, None, Ack::Global)).await;
+            } else {
+                let (entity, attributes) = (Key::from(format!("cold/{serial}")), Selection::All);
+                let entities = vec![(entity.clone(), attributes.clone())];
+                let look = call(Call::Read { entities, at: At::Recent }).await;
+                let Reply::Read { position, .. } = look else { unreachable!("it was a read") };
+                let reads = vec![Read { entity: entity.clone(), attributes, position }];
+                call(transact(None, reads, vec![set_serial(entity, serial)])).await;
+            }
+            self.waits.borrow_mut()[kind].push(self.sim.now() - began);
+        }
+    }
+
+    async fn call(&self, connection: u64, gateway: &mut usize, call: Call) -> Reply {
+        let gateways = self.sim.plan.cluster.gateways(EAST);
+        loop {
+            let request = CallRequest { call: call.clone(), bookmark: None, timeout: TIMEOUT };
+            let from = CallerId { connection: Some(connection), ..CallerId::default() };
+            let context = CallContext { from, ..CallContext::default() };
+            match self.sim.call(gateways[*gateway % gateways.len()], request, context).await.1 {
+                Ok(response) => return response.reply,
+                Err(error) => assert_eq!(error.code, Code::Unavailable, "{error}"),
+            }
+            *gateway += 1;
+            self.refusals.set(self.refusals.get() + 1);
+        }
+    }
+
+    /// Of the writes and of the transactions that end in the next while.
+    async fn p99s(&self) -> [Duration; 2] {
+        self.waits.take();
+        self.sim.sleep(MEASURED).await;
+        self.waits.take().map(|mut waits| {
+            waits.sort_unstable();
+            waits[waits.len() * 99 / 100]
+        })
+    }
+}
+
+fn gateway_statuses(sim: &Sim) -> Vec<GatewayStatus> {
+    let status = |peer| match sim.world().status(peer) {
+        Some(Status::Gateway(status)) => Some(status.clone()),
+        _ => None,
+    };
+    sim.plan.cluster.peers().filter_map(status).collect()
+}
+
+/// The nodes that any gateway of the cluster takes to be slow.
+fn named(sim: &Sim) -> BTreeSet<String> {
+    gateway_statuses(sim).into_iter().flat_map(|status| status.slow_nodes).collect()
+}
+
+struct Outcome {
+    /// How much the p99 of writes, and that of transactions, rose.
+    added: [Duration; 2],
+    refusals: u64,
+}
+
+/// Has one of east's nodes stall under load. It must be named, and forgiven once it has recovered.
+async fn slow_down(sim: &Sim, node: NodeIndex, (stopped, running): Stalls) -> Outcome {
+    let (is_on, load) = (Rc::new(Cell::new(true)), SteadyLoad::new(sim));
+    let clients =
+        Clients { sim: sim.clone(), load, is_on, waits: Rc::default(), refusals: Rc::default() };
+    let tasks = Vec::from_iter((0..CLIENTS).map(|it| sim.spawn(clients.clone().run(it))));
+    let usual = clients.p99s().await;
+
+    let (nemesis, staller, end) = (Nemesis::new(sim), sim.clone(), sim.now() + GRACE + MEASURED);
+    let roles = Vec::from_iter(sim.plan.cluster.hosted_by(node));
+    sim.spawn(async move {
+        let mut rng = staller.rng();
+        while staller.now() < end {
+            nemesis.hold(&roles, Duration::from_millis(stopped), World::pause, World::resume).await;
+            staller.sleep(Duration::from_millis(running) + rng.micros(0..=1_000)).await;
+        }
+    });
+    sim.sleep(GRACE).await;
+    let slow = clients.p99s().await;
+    assert_eq!(named(sim), [sim.plan.cluster.nodes()[node].name.clone()].into());
+    clients.is_on.set(false);
+    sim.join(&tasks).await;
+
+    sim.sleep(Duration::from_secs(20)).await;
+    assert_eq!(named(sim), BTreeSet::new());
+    let added = [0, 1].map(|kind| slow[kind].saturating_sub(usual[kind]));
+    Outcome { added, refusals: clients.refusals.get() }
+}
+
+fn is_gone_round(node: NodeIndex, stalls: Stalls) {
+    tell(node as u64, plan(3), async move |sim| {
+        let Outcome { added, refusals } = slow_down(sim, node, stalls).await;
+        assert!(added.iter().all(|added| *added <= ALLOWED), "the waits rose by {added:?}");
+        assert!(refusals <= CLIENTS / 3, "{refusals} calls were refused");
+    });
+}
+
+#[test]
+fn writes_and_transactions_go_round_any_starved_worker() {
+    (0..3).for_each(|worker| is_gone_round(worker, STARVED));
+}
+
+#[test]
+fn writes_and_transactions_go_round_any_stalling_worker() {
+    (0..3).for_each(|worker| is_gone_round(worker, STALLING));
+}
+
+#[test]
+fn writes_and_transactions_go_round_any_starved_hub() {
+    (3..6).for_each(|hub| is_gone_round(hub, STARVED));
+}
+
+#[test]
+fn a_regions_only_gateway_refuses_nobody_however_slow_it_is() {
+    tell(1, plan(1), async |sim| assert_eq!(slow_down(sim, 0, STALLING).await.refusals, 0));
+}
+
+#[test]
+fn no_machine_is_named_when_all_are_noisy() {
+    for plan in [noisy_fleet::plan(), plan(3)] {
+        tell(1, plan, async |sim| {
+            let noise = Noise::start(sim, Prices::default());
+            for tenth in 0..150 {
+                sim.sleep(Duration::from_millis(100)).await;
+                assert_eq!(named(sim), BTreeSet::new(), "after {tenth} tenths of a second");
+            }
+            noise.stop();
+        });
+    }
+}
