@@ -28,7 +28,11 @@ pub(super) fn open(
     let cluster_id = parts.region.cluster().id();
     let bookmark = bookmark.unwrap_or_else(|| Bookmark::at(cluster_id, Position::ZERO));
     validate(&call, &bookmark, &parts.region)?;
-    let may_linger = parts.stores.on_call(from.connection, &call);
+    if let (Call::Transact { .. } | Call::PipelinedRead { .. }, Some(it)) = (&call, from.connection)
+    {
+        parts.stores.note_transaction(it);
+    }
+    let may_linger = from.connection.is_some_and(|it| parts.stores.may_linger(it));
     let id = CallNumber(*last_id + 1);
     let permit = parts.admission.enter(id, from, call.memory()).inspect_err(|_| {
         let stripe = call.plain_writes().next().map(|it| parts.region.cluster().stripe_of(it.1));

@@ -10,7 +10,6 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
-use meridian_model::api::Call;
 use meridian_model::{Cluster, Instant, Peer};
 
 /// The longest that a query waits. A host's timer may add a millisecond.
@@ -55,17 +54,13 @@ impl Linger {
         }
     }
 
-    /// Takes note of a new call, and returns whether its queries may wait.
-    pub(super) fn on_call(&mut self, connection: Option<u64>, call: &Call) -> bool {
-        let Some(connection) = connection else { return false };
-        match call {
-            Call::Write { .. } | Call::Writes { .. } => false,
-            Call::Transact { .. } | Call::PipelinedRead { .. } => {
-                self.transacting[1].insert(connection);
-                false
-            }
-            _ => self.is_on && !self.transacting.iter().any(|it| it.contains(&connection)),
-        }
+    pub(super) fn note_transaction(&mut self, connection: u64) {
+        self.transacting[1].insert(connection);
+    }
+
+    /// Whether the queries of this connection's reads may wait.
+    pub(super) fn applies_to(&self, connection: u64) -> bool {
+        self.is_on && !self.transacting.iter().any(|it| it.contains(&connection))
     }
 
     /// When a new query for this copy will be sent, at the latest.

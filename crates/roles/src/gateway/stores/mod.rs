@@ -24,7 +24,6 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use meridian_flow::{Resource, Shared};
-use meridian_model::api::Call;
 use meridian_model::query::{Query, QueryAnswer, QueryError, VerifyId};
 use meridian_model::{Cluster, Instant, Peer, Position, Region};
 use meridian_protocol::{CorrelationId, Effect};
@@ -116,9 +115,13 @@ impl Stores {
         }
     }
 
-    /// Takes note of a new call, and returns whether its queries may [`linger`].
-    pub(crate) fn on_call(&mut self, connection: Option<u64>, call: &Call) -> bool {
-        self.router.linger.on_call(connection, call)
+    /// The next reads on this connection may be a transaction's, and so must not [`linger`].
+    pub(crate) fn note_transaction(&mut self, connection: u64) {
+        self.router.linger.note_transaction(connection);
+    }
+
+    pub(crate) fn may_linger(&self, connection: u64) -> bool {
+        self.router.linger.applies_to(connection)
     }
 
     pub(crate) fn new_verify_id(&self) -> VerifyId {
