@@ -199,6 +199,8 @@ paths:
         - {name: entity, in: query, schema: {$ref: "#/components/schemas/Key"}}
         - {name: prefix, in: query, schema: {type: string, maxLength: 512}}
         - {name: share, in: query, schema: {type: string, pattern: "^[0-9]+/[0-9]+$"}, description: "One of N equal shares of the entities, from `0/N`."}
+        - {name: marks, in: query, schema: {type: boolean}, description: "The follower knows that a write with an `as_of` may have lost. A watch with neither this nor `values` ends with `invalid` at the first."}
+        - {name: values, in: query, schema: {type: boolean}, description: Each write comes with the state in which it leaves its entity.}
         - {name: bookmark, in: query, schema: {$ref: "#/components/schemas/Bookmark"}}
         - {name: timeout_ms, in: query, schema: {type: integer, minimum: 0}, description: How long refusals are waited out before the stream ends.}
       responses:
@@ -359,6 +361,16 @@ components:
       type: [string, "null"]
       format: date-time
       description: When an entry was merged, in UTC. No later position has an earlier time. `null` for an import, and for what a release that kept no times merged.
+    Mark:
+      type: integer
+      format: int64
+      minimum: 1
+      maximum: 9007199254740991
+      description: The version or the time of an event. A write with an `as_of` changes only the attributes whose marks are no greater. One with none always wins, and clears the marks.
+    MarkTime:
+      type: string
+      format: date-time
+      description: In place of a number. The mark is its microseconds since 1970. It is invalid if it is over ten minutes ahead.
     Stamp:
       type: string
       description: Opaque. Put that of a recent answer in each new id, and keep it in every resend.
@@ -435,6 +447,8 @@ components:
       properties:
         entity: {$ref: "#/components/schemas/Key"}
         set: {$ref: "#/components/schemas/Changes", minProperties: 1}
+        as_of: {$ref: "#/components/schemas/Mark"}
+        as_of_time: {$ref: "#/components/schemas/MarkTime"}
         remove: {const: false, description: Only a transaction can remove a whole entity.}
         ack: {$ref: "#/components/schemas/Ack"}
         id: {$ref: "#/components/schemas/Id"}
@@ -454,6 +468,8 @@ components:
       properties:
         entity: {$ref: "#/components/schemas/Key"}
         set: {$ref: "#/components/schemas/Changes", minProperties: 1}
+        as_of: {$ref: "#/components/schemas/Mark"}
+        as_of_time: {$ref: "#/components/schemas/MarkTime"}
         id: {$ref: "#/components/schemas/Id"}
     Ack:
       enum: [global, regional]
@@ -537,6 +553,8 @@ components:
         set: {$ref: "#/components/schemas/Changes"}
         add: {type: object, additionalProperties: {type: number}}
         copy: {type: object, additionalProperties: {$ref: "#/components/schemas/Field"}}
+        set_as_of: {$ref: "#/components/schemas/Mark", description: "A transaction always wins, and leaves this mark on all that it writes in the entity."}
+        set_as_of_time: {$ref: "#/components/schemas/MarkTime"}
     ReadRequest:
       type: object
       allOf: [{$ref: "#/components/schemas/Query"}]
@@ -583,6 +601,7 @@ components:
       unevaluatedProperties: false
       properties:
         prefix: {type: string, maxLength: 512, description: "Without it, every entity."}
+        marks: {type: boolean, description: "Also list the removed attributes that have marks, with a `value` of `null`."}
     HistoryRequest:
       type: object
       allOf: [{$ref: "#/components/schemas/PagedQuery"}]
@@ -687,7 +706,7 @@ components:
         stamp: {$ref: "#/components/schemas/Stamp"}
         read_again: {const: true, description: "It was held until the caller's turn on a hot field, and others have committed since: read afresh."}
         truncated: {const: true, description: "The list stopped once its keys and names had passed 4 KiB, or the whole had passed 2 MiB."}
-        values_omitted: {const: true, description: "This answers a resend, and the values were too large to remember. No conflict has a `value`."}
+        values_omitted: {const: true, description: "This answers a resend, and the values were too large to remember; or a write with an `as_of` overtook it. No conflict has a `value`."}
         conflicts:
           type: array
           minItems: 1
@@ -734,14 +753,16 @@ components:
     Entities:
       type: object
       description: By key, and then by attribute. An absent entity is `{}`.
+      additionalProperties: {$ref: "#/components/schemas/Attributes"}
+    Attributes:
+      type: object
       additionalProperties:
         type: object
-        additionalProperties:
-          type: object
-          required: [value, version]
-          properties:
-            value: {$ref: "#/components/schemas/Value"}
-            version: {$ref: "#/components/schemas/Position", description: "Of its last write; 0 if it was imported, which a read finds at 1."}
+        required: [value, version]
+        properties:
+          value: {$ref: "#/components/schemas/MaybeValue", description: "Only a scan or a snapshot with `marks` has a `null`."}
+          version: {$ref: "#/components/schemas/Position", description: "Of its last write, even one that lost; 0 if it was imported, which a read finds at 1."}
+          as_of: {$ref: "#/components/schemas/Mark"}
     Snapshot:
       type: object
       required: [position, entities, bookmark]
@@ -795,6 +816,8 @@ components:
               forgotten: {const: true, description: "This is no change. Any changes through its position are past the retention."}
               remove: {const: true, description: The entity was removed first.}
               set: {$ref: "#/components/schemas/Changes"}
+              as_of: {$ref: "#/components/schemas/Mark"}
+              set_as_of: {$ref: "#/components/schemas/Mark"}
         next_page: {type: [string, "null"]}
         bookmark: {$ref: "#/components/schemas/Bookmark"}
         stamp: {$ref: "#/components/schemas/Stamp"}
@@ -817,6 +840,9 @@ components:
               entity: {$ref: "#/components/schemas/Key"}
               remove: {const: true, description: The entity was removed first.}
               set: {$ref: "#/components/schemas/Changes"}
+              as_of: {$ref: "#/components/schemas/Mark"}
+              set_as_of: {$ref: "#/components/schemas/Mark"}
+              values: {$ref: "#/components/schemas/Attributes", description: "With `values`, the whole entity just after this entry."}
         bookmark: {$ref: "#/components/schemas/Bookmark"}
     Digest: {type: [string, "null"], pattern: "^[0-9a-f]{16}$", description: "`null` if this kind of store has none."}
     Verifying:

@@ -60,6 +60,12 @@ pub async fn restore(
     let polled = until_open(cluster).await?;
     let (cluster, earlier) = (&polled.cluster, logged(&polled, history)?);
     polled.adopt_editions()?;
+    ensure!(
+        cluster.editions().written >= meridian_model::Edition::THIRD
+            || !backup.has_marks(history.through),
+        "the backup has writes with an `as_of`, which need edition 3 of the formats; upgrade every \
+         node, and run `meridian upgrade finish`"
+    );
     let stage = async |shard| stage(cluster, backup, (history, shard), progress).await;
     let restore = match earlier {
         Some(restore) => restore,

@@ -15,7 +15,7 @@ pub mod watch;
 use std::time::Duration;
 
 use meridian_model::api::{At, Call, Error};
-use meridian_model::{Position, Stamp, limits};
+use meridian_model::{AsOf, Position, Stamp, limits};
 
 /// Every answer names its gateway's region in this header, by a number. A request may name one too.
 pub const REGION_HEADER: &str = "meridian-region";
@@ -43,6 +43,11 @@ pub fn snapshot(
         (None, None, None, true) => Ok(At::Latest),
         _ => Err(Error::invalid("give at most one of `at`, `at_time`, `at_least` and `latest`")),
     }
+}
+
+/// The mark that at most one of a number and a time in RFC 3339 gives.
+pub fn as_of(number: Option<u64>, time: Option<&str>) -> Result<Option<AsOf>, Error> {
+    AsOf::from_fields(number, time.map(str::parse).transpose()?)
 }
 
 /// No text is no stamp.

@@ -5,7 +5,7 @@
 
 use std::time::Duration;
 
-use meridian_model::api::{At, Call, Error, PageToken, Reply};
+use meridian_model::api::{At, Call, Error, PageToken, Reply, WatchOptions};
 use meridian_model::query::KeyFilter;
 use meridian_model::{Bookmark, Bucket, Buckets, Key, Name, Position, ScanCursor, ScanQuestion};
 
@@ -42,6 +42,7 @@ pub enum Start {
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct WatchCursor {
     filter: KeyFilter,
+    options: WatchOptions,
     phase: WatchPhase,
 }
 
@@ -60,7 +61,16 @@ impl WatchCursor {
                 WatchPhase::Scanning { at: At::Recent, after: None, after_attribute: None }
             }
         };
-        Self { filter, phase }
+        Self { filter, options: WatchOptions::default(), phase }
+    }
+
+    #[must_use]
+    pub fn with_options(self, options: WatchOptions) -> Self {
+        Self { options, ..self }
+    }
+
+    pub fn options(&self) -> WatchOptions {
+        self.options
     }
 
     /// Goes on with a snapshot, from a page's token. Its calls need `bookmark` as this leaves it.
@@ -74,7 +84,7 @@ impl WatchCursor {
         match call {
             Call::Scan { filter, at, after: Some(key), after_attribute, .. } => {
                 let phase = WatchPhase::Scanning { at, after: Some(key), after_attribute };
-                Ok(Self { filter, phase })
+                Ok(Self { filter, options: WatchOptions::default(), phase })
             }
             _ => Err(PageToken::misfit()),
         }
@@ -89,12 +99,20 @@ impl WatchCursor {
     }
 
     pub fn next_call(&self) -> Call {
-        let filter = self.filter.clone();
+        let (filter, options) = (self.filter.clone(), self.options);
         match self.phase.clone() {
-            WatchPhase::Scanning { at, after, after_attribute } => {
-                Call::Scan { filter, after, after_attribute, limit: SCAN_PAGE, at, for_watch: true }
+            WatchPhase::Scanning { at, after, after_attribute } => Call::Scan {
+                filter,
+                after,
+                after_attribute,
+                limit: SCAN_PAGE,
+                at,
+                for_watch: true,
+                marks: options.marks,
+            },
+            WatchPhase::Following { after } => {
+                Call::Events { filter, after, limit: EVENTS_PAGE, options }
             }
-            WatchPhase::Following { after } => Call::Events { filter, after, limit: EVENTS_PAGE },
         }
     }
 

@@ -107,8 +107,8 @@ impl Certification {
         // dropped: the transaction will be denied as over budget.
         for (probe, write) in last_writes {
             let key = probes.get(probe as usize).map_or(0, |probe| probe.entity.len());
-            let bytes =
-                key + cost::attribute(&write.attribute, write.value.as_ref().map(Value::as_ref));
+            let value = write.value.value.as_ref().map(Value::as_ref);
+            let bytes = key + cost::attribute(&write.attribute, value);
             if let Some((owner, kind)) = charge(probe, bytes) {
                 self.found_bytes += bytes;
                 self.last_writes.push((owner, kind, write));
@@ -135,7 +135,9 @@ fn list_probes(
             for Dependency { kind, entity, names, after } in plain {
                 let stripe = cluster.stripe_of(entity);
                 if must_ask(stripe) {
-                    let only = |names: &[&str]| Selection::only(names.iter().copied());
+                    let is_for_inputs = matches!(kind, DependencyKind::Inputs(_));
+                    let flag = is_for_inputs.then_some(ConflictProbe::FOR_INPUTS);
+                    let only = |names: &[&str]| Selection::only(names.iter().copied().chain(flag));
                     let (entity, attributes) = (entity.into(), names.map_or(Selection::All, only));
                     let StripeProbes { probes, owners } = &mut stripe_probes[stripe.index()];
                     probes.push(ConflictProbe { entity, attributes, after, before, budget });

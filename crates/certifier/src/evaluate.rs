@@ -4,7 +4,7 @@ use std::cmp::Ordering;
 use std::collections::{BTreeMap, BTreeSet};
 
 use meridian_model::codec::RawBytes;
-use meridian_model::{Decline, Field, Value, ValueRef, codec, cost, limits};
+use meridian_model::{Decline, Field, Mark, Precedence, Value, ValueRef, codec, cost, limits};
 use meridian_protocol::flat::{
     FlatCondition, FlatEdit, FlatField, FlatIntent, FlatTarget, FlatTest, FlatTransaction,
     GroupKind, Rows,
@@ -45,6 +45,7 @@ pub struct WriteBuffer {
 struct ResolvedEdit<'a> {
     entity: &'a str,
     removes: bool,
+    set_as_of: Option<Mark>,
     change: Option<(&'a str, Option<ValueRef<'a>>)>,
 }
 
@@ -136,8 +137,14 @@ impl<'a> InputValues<'a, '_> {
         draft: &mut Draft<'a>,
     ) -> Result<usize, AbortReason> {
         let (mut bytes, edits) = (entity.len(), self.transaction.edits(intent));
+        let set_as_of = intent.set_as_of.filter(|_| !Bug::DropSetAsOf.is_planted());
         if intent.remove || edits.is_empty() {
-            draft.steps.push(ResolvedEdit { entity, removes: intent.remove, change: None });
+            draft.steps.push(ResolvedEdit {
+                entity,
+                removes: intent.remove,
+                set_as_of,
+                change: None,
+            });
         }
         for &(name, edit) in edits {
             let field = FlatField { entity, attribute: name };
@@ -155,7 +162,8 @@ impl<'a> InputValues<'a, '_> {
             if bytes > limits::REQUEST_BYTES {
                 return Err(AbortReason::TooLarge);
             }
-            draft.steps.push(ResolvedEdit { entity, removes: false, change: Some((name, value)) });
+            let change = Some((name, value));
+            draft.steps.push(ResolvedEdit { entity, removes: false, set_as_of, change });
         }
         Ok(bytes)
     }
@@ -246,17 +254,21 @@ impl<'a> State<'a, '_, '_> {
 
 impl WriteBuffer {
     /// Collapses the steps into one write for each entity: its last removal, if any, and the last
-    /// value given to each attribute after that.
+    /// value given to each attribute after that, with the last mark that was asked for.
     fn pack(&mut self, steps: &mut [ResolvedEdit<'_>]) -> &[u8] {
         let Self { writes, changes } = self;
         steps.sort_by_key(|step| step.entity);
         writes.clear();
         codec::encode_into(&steps.chunk_by(|a, b| a.entity == b.entity).count(), writes);
         for steps in steps.chunk_by_mut(|a, b| a.entity == b.entity) {
+            let mark = steps.iter().rev().find_map(|step| step.set_as_of);
             let removal = steps.iter().rposition(|step| step.removes);
             let steps = &mut steps[removal.unwrap_or(0)..];
             steps.sort_by_key(ResolvedEdit::name);
             changes.clear();
+            if steps.iter().any(|step| step.change.is_some()) {
+                Precedence::overriding(mark).encode_into(changes);
+            }
             for same_name in steps.chunk_by(|a, b| a.name() == b.name()) {
                 if let Some(change) = &same_name[same_name.len() - 1].change {
                     codec::encode_into(change, changes);

@@ -20,6 +20,7 @@ mod certifier;
 mod evaluate;
 mod filter;
 mod formats;
+mod inputs;
 mod lookahead;
 mod outcomes;
 mod phantoms;

@@ -182,8 +182,12 @@ fn slot(entity: &str) -> Field {
 
 fn set_slot(entity: &str) -> Transaction {
     let edits = vec![("slot".into(), Edit::Set("slot/1".into()))];
-    let writes =
-        vec![WriteIntent { target: WriteTarget::Key(entity.into()), remove: false, edits }];
+    let writes = vec![WriteIntent {
+        target: WriteTarget::Key(entity.into()),
+        remove: false,
+        edits,
+        set_as_of: None,
+    }];
     Transaction { writes, ..Default::default() }
 }
 

@@ -6,7 +6,7 @@ use meridian_model::query::EntityState;
 use meridian_model::{Condition, Key, Outcome, Position, Selection, Transaction, Value};
 
 use crate::updates::in_turn;
-use crate::{Client, Error, PreparedRequest, Update};
+use crate::{Client, Error, PlainUpdate, PreparedRequest, Update};
 
 /// Some entities, as they were at one position.
 #[derive(Clone, Debug, PartialEq)]
@@ -61,8 +61,8 @@ impl Client {
     /// When this returns, the write is in the global log and on disk in two regions. An update that
     /// adds, copies or removes the entity, or that names a `transactional` attribute, is invalid
     /// here: use [`Client::write_if`].
-    pub async fn write(&self, update: Update) -> Result<Position, Error> {
-        match self.call(update.into_plain_write()?.into_call(Ack::Global)).await?.reply {
+    pub async fn write(&self, update: impl Into<PlainUpdate>) -> Result<Position, Error> {
+        match self.call(update.into().into_plain_write()?.into_call(Ack::Global)).await?.reply {
             Reply::Write { position: Some(position) } => Ok(position),
             _ => Err(wrong_reply()),
         }
@@ -72,8 +72,8 @@ impl Client {
     ///
     /// That is faster, and works while the region is cut off. But the write has no position yet,
     /// and is lost if the whole region is destroyed before the write is merged into the global log.
-    pub async fn write_regional(&self, update: Update) -> Result<(), Error> {
-        self.call(update.into_plain_write()?.into_call(Ack::Regional)).await.map(drop)
+    pub async fn write_regional(&self, update: impl Into<PlainUpdate>) -> Result<(), Error> {
+        self.call(update.into().into_plain_write()?.into_call(Ack::Regional)).await.map(drop)
     }
 
     /// Applies all of the updates atomically, if all of the conditions hold.
@@ -105,8 +105,12 @@ impl Client {
     }
 
     /// Prepares a [`Client::write`] for [`Client::send`], or for [`PreparedRequest::with_id`].
-    pub fn prepare_write(&self, update: Update, ack: Ack) -> Result<PreparedRequest, Error> {
-        Ok(self.prepare(update.into_plain_write()?.into_call(ack)))
+    pub fn prepare_write(
+        &self,
+        update: impl Into<PlainUpdate>,
+        ack: Ack,
+    ) -> Result<PreparedRequest, Error> {
+        Ok(self.prepare(update.into().into_plain_write()?.into_call(ack)))
     }
 
     /// Prepares a [`Client::write_if`] for [`Client::send`], or for [`PreparedRequest::with_id`].

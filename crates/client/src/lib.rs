@@ -109,7 +109,7 @@ pub use pages::{Page, Pages};
 pub use prepared::PreparedRequest;
 pub use saved_id::SavedId;
 pub use transact::{Attempt, PIPELINED_RUNS, Transacted};
-pub use updates::{Update, When, all, any, remove, update, update_from, when};
+pub use updates::{PlainUpdate, Update, When, all, any, remove, update, update_from, when};
 pub use watch::{Event, Watch};
 
 /// Nothing that can panic runs under this crate's locks.

@@ -49,7 +49,12 @@ impl<'a> OwnWrites<'a> {
         for attribute in names {
             let field = FieldRef { entity, attribute };
             if let Some(value) = self.written(field)? {
-                cells.push(Cell { attribute: attribute.clone(), version: snapshot, value });
+                cells.push(Cell {
+                    attribute: attribute.clone(),
+                    version: snapshot,
+                    value,
+                    mark: None,
+                });
                 continue;
             }
             if *selection != Selection::All {
@@ -65,7 +70,7 @@ impl<'a> OwnWrites<'a> {
         let SearchRead { attribute, equals, .. } = search;
         let mut hits = BTreeSet::from_iter(search.hits.iter().cloned());
         let is_equal = |value: Value| SortKey::of(value.as_ref()) == SortKey::of(equals.as_ref());
-        for WriteIntent { target, remove, edits } in self.writes {
+        for WriteIntent { target, remove, edits, .. } in self.writes {
             let entity = match target {
                 _ if !remove && edits.iter().all(|(name, _)| name != attribute) => continue,
                 WriteTarget::Key(key) => key.clone(),
@@ -109,7 +114,7 @@ impl<'a> OwnWrites<'a> {
     /// What the writes leave in a field; `None` if they do not change it.
     fn written(&mut self, field: FieldRef<'_>) -> Result<Option<Option<Value>>, Decline> {
         let (mut start, mut amounts) = (None, Vec::new());
-        for WriteIntent { target, remove, edits } in self.writes.iter().rev() {
+        for WriteIntent { target, remove, edits, .. } in self.writes.iter().rev() {
             let edit = || edits.iter().find(|(name, _)| name == field.attribute).map(|it| &it.1);
             let changes_it = match target {
                 WriteTarget::Key(key) => key == field.entity && (*remove || edit().is_some()),

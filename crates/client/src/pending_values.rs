@@ -22,7 +22,12 @@ impl PendingValues {
         for (field, value) in self.0.iter().filter(|it| is_selected(&it.0, entity, selection)) {
             put_cell(
                 state,
-                Cell { attribute: field.attribute.clone(), version, value: value.clone() },
+                Cell {
+                    attribute: field.attribute.clone(),
+                    version,
+                    value: value.clone(),
+                    mark: None,
+                },
             );
         }
     }

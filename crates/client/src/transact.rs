@@ -271,6 +271,8 @@ impl Attempt {
     /// An attribute that this run has written has the snapshot's position as its version. To know
     /// its value, this also reads whatever that depends on: the number added to, the source of a
     /// copy, or the pointer of an [`update_from`](crate::update_from) that may have changed it.
+    ///
+    /// No cell has a mark, since a later run may get its values from a rejection, which has none.
     pub async fn read<K: Into<Key>>(
         &mut self,
         entities: impl IntoIterator<Item = (K, Selection)>,
@@ -281,7 +283,9 @@ impl Attempt {
         let mut entities = Vec::with_capacity(wanted.len());
         for (entity, attributes) in &wanted {
             let state = self.cached(entity, attributes).ok_or_else(wrong_reply)?;
-            entities.push((entity.clone(), select(state, attributes)));
+            let mut state = select(state, attributes);
+            state.cells.iter_mut().for_each(|cell| cell.mark = None);
+            entities.push((entity.clone(), state));
         }
         if self.transaction.writes.is_empty() {
             self.depend_on(wanted);
@@ -532,7 +536,7 @@ impl CachedRead {
         match attribute {
             None => self.state = EntityState::removed(version),
             Some(attribute) if self.selection.contains(&attribute) => {
-                put_cell(&mut self.state, Cell { attribute, version, value });
+                put_cell(&mut self.state, Cell { attribute, version, value, mark: None });
             }
             Some(_) => {}
         }

@@ -3,7 +3,9 @@
 use std::collections::BTreeSet;
 
 use meridian_model::api::{Error, PlainWrite};
-use meridian_model::{Condition, Edit, Field, Key, Name, Test, Value, WriteIntent, WriteTarget};
+use meridian_model::{
+    AsOf, Changes, Condition, Edit, Field, Key, Name, Test, Value, WriteIntent, WriteTarget,
+};
 
 /// Changes to one entity, started by [`update`], [`update_from`] or [`remove`].
 ///
@@ -14,10 +16,21 @@ use meridian_model::{Condition, Edit, Field, Key, Name, Test, Value, WriteIntent
 #[must_use]
 pub struct Update(WriteIntent);
 
+/// An [`Update`] for a plain write, which may have an [`as_of`](Update::as_of).
+#[derive(Clone, Debug, PartialEq)]
+#[must_use]
+pub struct PlainUpdate(Update, Option<AsOf>);
+
+impl From<Update> for PlainUpdate {
+    fn from(update: Update) -> Self {
+        Self(update, None)
+    }
+}
+
 /// Starts an update of the entity with this key. The entity need not exist.
 pub fn update(entity: impl Into<Key>) -> Update {
     let target = WriteTarget::Key(entity.into());
-    Update(WriteIntent { target, remove: false, edits: Vec::new() })
+    Update(WriteIntent { target, remove: false, edits: Vec::new(), set_as_of: None })
 }
 
 /// Starts an update of the entity that an attribute points to: the one whose key is that
@@ -25,7 +38,7 @@ pub fn update(entity: impl Into<Key>) -> Update {
 /// In an [`Attempt`](crate::Attempt), the pointer is read after the earlier updates.
 pub fn update_from(entity: impl Into<Key>, attribute: impl Into<Name>) -> Update {
     let target = WriteTarget::From(Field::new(entity, attribute));
-    Update(WriteIntent { target, remove: false, edits: Vec::new() })
+    Update(WriteIntent { target, remove: false, edits: Vec::new(), set_as_of: None })
 }
 
 /// Removes a whole entity. Attributes set by the same update make it anew.
@@ -56,6 +69,27 @@ impl Update {
         self.edit(attribute, Edit::Copy(source))
     }
 
+    /// Makes it a plain write that changes an attribute only if `as_of` is at least that attribute's
+    /// [mark](meridian_model::query::Cell::mark). **A write with no `as_of` always wins, and clears the mark.**
+    ///
+    /// ```no_run
+    /// # use meridian_client::{Client, Error, model::AsOf, update};
+    /// # async fn example(client: Client) -> Result<(), Error> {
+    /// let scanned = AsOf::time("2027-01-05T14:30:00Z".parse()?)?;
+    /// client.write_regional(update("shipment/1").set("status", "loaded").as_of(scanned)).await?;
+    /// # Ok(())
+    /// # }
+    /// ```
+    pub fn as_of(self, as_of: AsOf) -> PlainUpdate {
+        PlainUpdate(self, Some(as_of))
+    }
+
+    /// In a transaction, which always wins: leaves this mark on every attribute that the transaction
+    /// writes in the entity. Without one, any late write with an `as_of` overwrites those.
+    pub fn set_as_of(self, as_of: AsOf) -> Self {
+        Self(WriteIntent { set_as_of: Some(as_of), ..self.0 })
+    }
+
     fn edit(mut self, attribute: impl Into<Name>, edit: Edit) -> Self {
         let attribute = attribute.into();
         if !matches!(edit, Edit::Add(_)) {
@@ -64,10 +98,17 @@ impl Update {
         self.0.edits.push((attribute, edit));
         self
     }
+}
 
+impl PlainUpdate {
     pub(crate) fn into_plain_write(self) -> Result<PlainWrite, Error> {
+        let Self(Update(intent), as_of) = self;
+        if intent.set_as_of.is_some() {
+            return Err(Error::invalid("only a transaction has a `set_as_of`; use `as_of`"));
+        }
         let not_plain = || Error::invalid("only a transaction can add, copy or remove an entity");
-        let WriteIntent { target: WriteTarget::Key(entity), remove: false, edits } = self.0 else {
+        let WriteIntent { target: WriteTarget::Key(entity), remove: false, edits, .. } = intent
+        else {
             return Err(not_plain());
         };
         let changes = edits.iter().map(|(name, edit)| match edit {
@@ -75,17 +116,17 @@ impl Update {
             Edit::Remove => Ok((name, None)),
             Edit::Add(_) | Edit::ChainedAdd(_) | Edit::Copy(_) => Err(not_plain()),
         });
-        Ok(PlainWrite {
-            idempotency_key: None,
-            entity,
-            changes: changes.collect::<Result<_, _>>()?,
-        })
+        let changes = changes.collect::<Result<Changes, _>>()?.with_as_of(as_of);
+        Ok(PlainWrite { idempotency_key: None, entity, changes })
     }
 }
 
 /// Splits a write wherever it comes back to an attribute, since the cluster takes each once in a write.
-pub(crate) fn in_turn(WriteIntent { target, remove, edits }: WriteIntent) -> Vec<WriteIntent> {
-    let empty = |remove| WriteIntent { target: target.clone(), remove, edits: Vec::new() };
+pub(crate) fn in_turn(
+    WriteIntent { target, remove, edits, set_as_of }: WriteIntent,
+) -> Vec<WriteIntent> {
+    let empty =
+        |remove| WriteIntent { target: target.clone(), remove, edits: Vec::new(), set_as_of };
     let (mut done, mut last, mut names) = (Vec::new(), empty(remove), BTreeSet::new());
     for (name, edit) in edits {
         if names.contains(&name) {

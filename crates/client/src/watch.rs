@@ -4,7 +4,7 @@ use std::collections::VecDeque;
 use std::time::Duration;
 
 use meridian_api::watch::{PROGRESS, PULL_WAIT, Start, WatchCursor, jittered};
-use meridian_model::api::Reply;
+use meridian_model::api::{Reply, WatchOptions};
 use meridian_model::query::{ChangeEvent, EntityState, KeyFilter};
 use meridian_model::{Key, Position};
 use tokio::time::{Instant, sleep_until};
@@ -63,6 +63,7 @@ pub struct Watch {
     next_progress: Instant,
     /// How long the last call took, whether or not its answer arrived.
     last_call: Duration,
+    was_refused: bool,
 }
 
 impl Client {
@@ -87,11 +88,34 @@ impl Client {
         let (client, cursor, now) =
             (self.anchored(), WatchCursor::new(filter, start), Instant::now());
         let (ready, last_call) = Default::default();
-        Watch { client, cursor, ready, next_call: now, next_progress: now, last_call }
+        Watch {
+            client,
+            cursor,
+            ready,
+            next_call: now,
+            next_progress: now,
+            last_call,
+            was_refused: false,
+        }
     }
 }
 
 impl Watch {
+    /// Has each entry come with the [state](ChangeEvent::values) in which it leaves its entities.
+    ///
+    /// Without this or [`Watch::with_marks`], a watch fails at the first write that has an `as_of`.
+    pub fn with_values(self) -> Self {
+        let options = WatchOptions { values: true, ..self.cursor.options() };
+        Self { cursor: self.cursor.with_options(options), ..self }
+    }
+
+    /// Says that the follower knows that a write with an `as_of` may have lost, as
+    /// [`EntityState::apply`] does. A snapshot then also has the removed attributes that have marks.
+    pub fn with_marks(self) -> Self {
+        let options = WatchOptions { marks: true, ..self.cursor.options() };
+        Self { cursor: self.cursor.with_options(options), ..self }
+    }
+
     /// Takes the snapshot at exactly this position, instead of a recent one.
     ///
     /// # Panics
@@ -120,16 +144,18 @@ impl Watch {
 
     async fn fetch(&mut self) -> Result<(), Error> {
         let asked = Instant::now();
-        let timeout = if self.cursor.is_scanning() {
-            self.client.timeout
-        } else {
-            jittered(PULL_WAIT, rand::random())
-        };
+        // Values that have to come from the archive may take longer than a step usually has.
+        let timeout =
+            if self.cursor.is_scanning() || (self.was_refused && self.cursor.options().values) {
+                self.client.timeout
+            } else {
+                jittered(PULL_WAIT, rand::random())
+            };
         let mut prepared = self.client.prepare(self.cursor.next_call()).with_timeout(timeout);
         // A page that is given up is asked for again, so on a slow link each try must get longer.
         prepared.transfer_time = (2 * self.last_call).clamp(self.client.timeout, LONGEST_TRANSFER);
         let answer = self.client.send(&mut prepared).await;
-        self.last_call = asked.elapsed();
+        (self.last_call, self.was_refused) = (asked.elapsed(), answer.is_err());
         let reply = match answer {
             Ok(response) => response.reply,
             Err(error) if error.code.is_refusal() => {

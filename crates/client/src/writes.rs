@@ -14,7 +14,7 @@ use crate::calls::wrong_reply;
 use crate::hedge::Hedger;
 use crate::resend::{self, DEFAULT_RETRY_AFTER, RESTAMPS, in_doubt};
 use crate::routes::RegionRoutes;
-use crate::{Client, Error, PreparedRequest, Update};
+use crate::{Client, Error, PlainUpdate, PreparedRequest};
 
 impl Client {
     /// Sends up to 1,000 plain writes in one call, and returns each one's result in order.
@@ -35,7 +35,7 @@ impl Client {
     /// ```
     pub async fn write_many(
         &self,
-        updates: impl IntoIterator<Item = Update>,
+        updates: impl IntoIterator<Item = impl Into<PlainUpdate>>,
         ack: Ack,
     ) -> Result<Vec<WriteResult>, Error> {
         let (response, prepared) = self.call_keeping_request(many_writes(updates, ack)?).await?;
@@ -52,15 +52,19 @@ impl Client {
     /// Send it again for as long as any of its results is [`Code::Unknown`].
     pub fn prepare_write_many(
         &self,
-        updates: impl IntoIterator<Item = Update>,
+        updates: impl IntoIterator<Item = impl Into<PlainUpdate>>,
         ack: Ack,
     ) -> Result<PreparedRequest, Error> {
         Ok(self.prepare(many_writes(updates, ack)?))
     }
 }
 
-fn many_writes(updates: impl IntoIterator<Item = Update>, ack: Ack) -> Result<Call, Error> {
-    let writes = updates.into_iter().map(Update::into_plain_write).collect::<Result<_, _>>()?;
+fn many_writes(
+    updates: impl IntoIterator<Item = impl Into<PlainUpdate>>,
+    ack: Ack,
+) -> Result<Call, Error> {
+    let writes =
+        updates.into_iter().map(|it| it.into().into_plain_write()).collect::<Result<_, _>>()?;
     Ok(Call::Writes { writes, ack })
 }
 
@@ -90,8 +94,8 @@ pub(crate) async fn deliver(
     let mut pending = Vec::from_iter((0..writes.len()).filter(is_pending));
     let mut retry_after = longest_retry_after(results);
     let any_ok = results.iter().any(Result::is_ok);
-    for result in results.iter_mut().filter(|_| had_run) {
-        *result = allow_for_earlier_send(result.clone(), is_settling, any_ok);
+    for (write, result) in writes.iter().zip(results.iter_mut()).filter(|_| had_run) {
+        *result = allow_for_earlier_send(result.clone(), is_settling, any_ok && !has_time(write));
     }
     for round in 0.. {
         let pause =
@@ -134,13 +138,21 @@ pub(crate) async fn deliver(
         for (nth, (at, result)) in std::mem::take(&mut pending).into_iter().zip(again).enumerate() {
             let is_retryable = is_retryable(&sent[nth], &result);
             let had_run = rest.may_have_run || is_unknown(&results[at]);
-            results[at] =
-                if had_run { allow_for_earlier_send(result, is_settling, any_ok) } else { result };
+            results[at] = if had_run {
+                allow_for_earlier_send(result, is_settling, any_ok && !has_time(&sent[nth]))
+            } else {
+                result
+            };
             let is_stale = may_restamp[at] && is_too_old(&results[at]) && round < RESTAMPS;
             pending.extend((is_retryable || (is_stale && !had_run)).then_some(at));
         }
     }
     Ok(response)
+}
+
+/// Each gateway checks an `as_of` time by its own clock, so one may take what another finds invalid.
+fn has_time(write: &PlainWrite) -> bool {
+    write.changes.as_of().is_some_and(|as_of| as_of.is_time)
 }
 
 /// Whether a newer stamp might let it run.

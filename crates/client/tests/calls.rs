@@ -17,6 +17,7 @@ use rand::rngs::StdRng;
 use rand::{RngExt, SeedableRng};
 use tokio::task::JoinSet;
 
+mod marks;
 mod pipelined;
 
 fn client(cluster: &TestCluster, region: u8) -> Client {

@@ -9,8 +9,8 @@ use serde::{Deserialize, Serialize};
 
 use crate::query::{Change, ChangeEvent, Digest, EntityState, KeyFilter, Search};
 use crate::{
-    Bookmark, Changes, Date, Field, Fingerprint, Key, Name, Outcome, Position, Region, RequestId,
-    Selection, Stamp, StoreKind, Transaction, Value,
+    AsOf, Bookmark, Changes, Date, Field, Fingerprint, Key, Name, Outcome, Position, Region,
+    RequestId, Selection, Stamp, StoreKind, Transaction, Value,
 };
 
 #[derive(Clone, Debug, PartialEq)]
@@ -78,6 +78,8 @@ pub enum Call {
         at: At,
         /// The caller will follow the stream from the snapshot's position, so that is kept for it.
         for_watch: bool,
+        /// It also lists the removed attributes that have marks, and entities that have only those.
+        marks: bool,
     },
     /// One step of a watch. It may wait, up to its timeout, for a matching entry after `after`;
     /// without one it says only how far it has looked. `None` starts from the present.
@@ -85,6 +87,7 @@ pub enum Call {
         filter: KeyFilter,
         after: Option<Position>,
         limit: u32,
+        options: WatchOptions,
     },
     /// The digest of every copy of every store, in every region, at one position. While it is
     /// answered with [`Reply::Verifying`], send it again with that reply's `resume`.
@@ -110,6 +113,16 @@ pub enum Call {
         entities: Vec<(Key, Selection)>,
         at: At,
     },
+}
+
+/// How a watch copes with writes that may have lost. With neither option it ends at the first write
+/// that has an `as_of`, since its follower would take that write's values for the entity's.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct WatchOptions {
+    /// The follower [applies the rule](EntityState::apply) itself, so its snapshot has all the marks.
+    pub marks: bool,
+    /// Each entry comes with the [state](ChangeEvent::values) that it leaves.
+    pub values: bool,
 }
 
 /// One of [`Call::Writes`].
@@ -348,7 +361,30 @@ impl Call {
 
     /// The first page of a scan that no watch follows.
     pub fn scan(filter: KeyFilter, limit: u32, at: At) -> Self {
-        Self::Scan { filter, after: None, after_attribute: None, limit, at, for_watch: false }
+        Self::Scan {
+            filter,
+            after: None,
+            after_attribute: None,
+            limit,
+            at,
+            for_watch: false,
+            marks: false,
+        }
+    }
+
+    /// One step of a watch that has no options.
+    pub fn events(filter: KeyFilter, after: Option<Position>, limit: u32) -> Self {
+        Self::Events { filter, after, limit, options: WatchOptions::default() }
+    }
+
+    /// The `as_of` of each of its plain writes, and the `set_as_of` of each of its transaction's.
+    pub fn marks(&self) -> impl Iterator<Item = AsOf> {
+        let intents = match self {
+            Self::Transact { transaction, .. } => &transaction.writes[..],
+            _ => &[],
+        };
+        let plain = self.plain_writes().filter_map(|(.., changes)| changes.as_of());
+        plain.chain(intents.iter().filter_map(|intent| intent.set_as_of))
     }
 
     /// Makes a pipelined read a plain one, and returns whether it was.

@@ -126,6 +126,7 @@ impl Query {
                 search.cost() + value.map_or(0, |it| it.0.len())
             }
             Self::Scan { .. }
+            | Self::ScanWithMarks { .. }
             | Self::History { .. }
             | Self::Events { .. }
             | Self::Digest { .. }
@@ -213,7 +214,7 @@ fn condition(it: &Condition) -> usize {
     }
 }
 
-fn intent(WriteIntent { target, remove, edits }: &WriteIntent) -> usize {
+fn intent(WriteIntent { target, remove, edits, .. }: &WriteIntent) -> usize {
     let target = match target {
         WriteTarget::Key(key) => key.len(),
         WriteTarget::From(pointer) => field(pointer),

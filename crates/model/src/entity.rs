@@ -8,7 +8,7 @@ use compact_str::CompactString;
 use serde::{Deserialize, Deserializer, Serialize, Serializer, de};
 use smallvec::SmallVec;
 
-use crate::{Position, Region, codec};
+use crate::{Position, Precedence, Region, codec};
 
 /// An entity's key, such as `container/MSKU1234567`.
 pub type Key = CompactString;
@@ -160,6 +160,9 @@ value_from!(f64 => Float, bool => Boolean, Bytes => Bytes);
 ///
 /// A write is copied to dozens of replicas and decoded by few. So it stays encoded, and costs at
 /// most one allocation however many attributes it sets. The bytes are always well formed.
+///
+/// They begin with the write's [`Precedence`], if it has a mark. Changes that are collected from
+/// [`Changes::iter`] have none until they are [given it](Changes::with_precedence) again.
 #[derive(Clone)]
 pub struct Changes(ChangeBytes);
 
@@ -188,7 +191,7 @@ impl Changes {
     /// Finds each change in such bytes, in a time that does not depend on the sizes of its name and value.
     #[inline]
     pub fn split(bytes: &[u8]) -> impl Iterator<Item = RawChange<'_>> + Clone {
-        let mut rest = bytes;
+        let mut rest = Precedence::split(bytes).1;
         std::iter::from_fn(move || RawChange::take(bytes.len() - rest.len(), &mut rest))
     }
 
@@ -198,7 +201,7 @@ impl Changes {
     }
 
     pub fn is_empty(&self) -> bool {
-        self.as_bytes().is_empty()
+        Precedence::split(self.as_bytes()).1.is_empty()
     }
 
     #[inline]
@@ -282,6 +285,7 @@ impl<'a> ChangeDecoder<'a> {
     const SOME_STRING: &'static str = "\x01\x00";
 
     fn new(bytes: &'a [u8]) -> Self {
+        let bytes = Precedence::split(bytes).1;
         Self { rest: bytes, text: str::from_utf8(bytes).ok() }
     }
 
@@ -353,6 +357,9 @@ impl<'de> Deserialize<'de> for Changes {
 
 impl fmt::Debug for Changes {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        if self.precedence() != Precedence::Unmarked {
+            write!(f, "{:?} ", self.precedence())?;
+        }
         f.debug_map().entries(self.iter()).finish()
     }
 }

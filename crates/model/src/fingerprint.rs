@@ -11,7 +11,9 @@ use sha2::{Digest, Sha256};
 use smallvec::SmallVec;
 
 use crate::api::Call;
-use crate::{Changes, Key, RequestId, Transaction, WriteIntent, codec};
+use crate::codec::Trailing;
+use crate::transaction::Removal;
+use crate::{AsOf, Changes, Key, RequestId, Transaction, WriteIntent, codec};
 
 /// The first eight bytes of a SHA-256. Matching another client's request takes 2⁶⁴ tries. A client
 /// could find two of its own that collide in 2³², and would deceive only itself.
@@ -22,15 +24,19 @@ impl Fingerprint {
     pub fn of_write(id: &RequestId, entity: &Key, changes: &Changes) -> Self {
         let mut sorted: SmallVec<[_; 16]> = changes.iter().collect();
         sorted.sort_unstable_by_key(|(name, _)| *name);
-        Self::of(&(unscoped(id), entity, &sorted[..]))
+        Self::of(&(unscoped(id), entity, &sorted[..], Trailing(changes.precedence().mark())))
     }
 
     pub fn of_transaction(id: &RequestId, transaction: &Transaction) -> Self {
         let Transaction { reads, searches, conditions, writes, key_scope: _ } = transaction;
-        let writes = writes.iter().map(|WriteIntent { target, remove, edits }| {
+        let writes = writes.iter().map(|WriteIntent { target, remove, edits, set_as_of }| {
             let mut sorted = Vec::from_iter(edits);
             sorted.sort_unstable_by_key(|(name, _)| name);
-            (target, remove, sorted)
+            (
+                target,
+                Removal::of(*remove, set_as_of.map(|it| AsOf { is_time: false, ..it })),
+                sorted,
+            )
         });
         let request = (unscoped(id), reads, conditions, Vec::from_iter(writes));
         if searches.is_empty() {

@@ -14,7 +14,14 @@ use crate::{Edition, Editions, StoreKind};
 const RAISED_BY_EDITION_2: &[Format] = &[Format::Checkpoints, Format::PageToken];
 
 /// The formats whose versions are one higher in edition 3 than in 2, besides `peer` and `folder`.
-const RAISED_BY_EDITION_3: &[Format] = &[Format::Postgres];
+const RAISED_BY_EDITION_3: &[Format] = &[
+    Format::Records,
+    Format::KV,
+    Format::INDEX,
+    Format::ARCHIVE,
+    Format::STREAM,
+    Format::Postgres,
+];
 
 /// What each edition after the first has raised.
 pub(crate) const RAISED: &[&[Format]] = &[

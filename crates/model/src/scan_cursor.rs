@@ -116,7 +116,15 @@ impl ScanCursor {
             bookmark.get_or_insert_with(|| Bookmark::at(log.cluster, Position::ZERO)).join(&log);
         }
         Ok((
-            Call::Scan { filter, after: Some(after), after_attribute, limit, at, for_watch: false },
+            Call::Scan {
+                filter,
+                after: Some(after),
+                after_attribute,
+                limit,
+                at,
+                for_watch: false,
+                marks: false,
+            },
             question,
         ))
     }

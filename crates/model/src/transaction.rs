@@ -13,7 +13,8 @@ use std::collections::BTreeSet;
 use serde::{Deserialize, Deserializer, Serialize, Serializer, de};
 
 use crate::{
-    Decline, Field, FieldRef, Key, KeyScope, Name, Position, SearchRead, Selection, Value, limits,
+    AsOf, Decline, Field, FieldRef, Key, KeyScope, Name, Position, SearchRead, Selection, Value,
+    limits,
 };
 
 #[derive(Clone, Debug, Default, PartialEq, Deserialize)]
@@ -111,12 +112,63 @@ pub enum Test {
 }
 
 /// A write that the certifier has yet to resolve.
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Deserialize)]
+#[serde(from = "StoredIntent<'_, WriteTarget>")]
 pub struct WriteIntent {
     pub target: WriteTarget,
     /// Remove the whole entity before applying `edits`.
     pub remove: bool,
     pub edits: Vec<(Name, Edit)>,
+    /// The mark to leave on every attribute that the transaction writes in this entity. If several of
+    /// its writes give one, the last counts. With none, those attributes lose their marks.
+    pub set_as_of: Option<AsOf>,
+}
+
+#[derive(Serialize, Deserialize)]
+#[serde(rename = "WriteIntent")]
+struct StoredIntent<'a, Target> {
+    target: Target,
+    remove: Removal,
+    edits: Cow<'a, [(Name, Edit)]>,
+}
+
+/// A write's `remove` and `set_as_of`, as they are encoded. The first two have the bytes of a `bool`.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub enum Removal {
+    No,
+    Yes,
+    WithAsOf(bool, AsOf),
+}
+
+impl Removal {
+    pub(crate) fn of(remove: bool, set_as_of: Option<AsOf>) -> Self {
+        let plain = if remove { Self::Yes } else { Self::No };
+        set_as_of.map_or(plain, |as_of| Self::WithAsOf(remove, as_of))
+    }
+
+    #[inline]
+    pub fn into_parts(self) -> (bool, Option<AsOf>) {
+        match self {
+            Self::No => (false, None),
+            Self::Yes => (true, None),
+            Self::WithAsOf(remove, as_of) => (remove, Some(as_of)),
+        }
+    }
+}
+
+impl From<StoredIntent<'_, WriteTarget>> for WriteIntent {
+    fn from(StoredIntent { target, remove, edits }: StoredIntent<'_, WriteTarget>) -> Self {
+        let (remove, set_as_of) = remove.into_parts();
+        Self { target, remove, edits: edits.into(), set_as_of }
+    }
+}
+
+impl Serialize for WriteIntent {
+    fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
+        let (target, edits) = (&self.target, self.edits[..].into());
+        let remove = Removal::of(self.remove, self.set_as_of);
+        StoredIntent { target, remove, edits }.serialize(serializer)
+    }
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

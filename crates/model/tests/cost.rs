@@ -51,7 +51,11 @@ fn each_part_of_a_transaction_costs_the_same_in_every_build() {
     assert_eq!([test.clone(), Condition::Any(vec![test; 2])].map(require), [110, 316]);
 
     let write = |target, remove, edits| {
-        Transaction { writes: vec![WriteIntent { target, remove, edits }], ..empty() }.cost()
+        Transaction {
+            writes: vec![WriteIntent { target, remove, edits, set_as_of: None }],
+            ..empty()
+        }
+        .cost()
     };
     let edit = |edit| write(WriteTarget::Key("slot/8".into()), false, vec![("a".into(), edit)]);
     let edits =

@@ -102,8 +102,15 @@ fn conditions_count_the_writes_before_them_in_order_and_outside_groups() {
     let after = |writes| Condition::AfterWrites(writes, vec![test.clone()]);
     let is_valid = |conditions| {
         let target = meridian_model::WriteTarget::Key("e".into());
-        let writes =
-            vec![meridian_model::WriteIntent { target, remove: true, edits: Vec::new() }; 2];
+        let writes = vec![
+            meridian_model::WriteIntent {
+                target,
+                remove: true,
+                edits: Vec::new(),
+                set_as_of: None
+            };
+            2
+        ];
         let transaction = Transaction { conditions, writes, ..Default::default() };
         Call::Transact { idempotency_key: None, transaction }
             .validate(&Attributes::default())
@@ -303,7 +310,7 @@ fn no_write_may_name_a_reserved_key_or_attribute() {
             Call::Write { idempotency_key: None, entity: entity.into(), changes, ack: Ack::Global };
         let (target, edits) =
             (WriteTarget::Key(entity.into()), vec![(attribute.into(), Edit::Remove)]);
-        let writes = vec![WriteIntent { target, remove: false, edits }];
+        let writes = vec![WriteIntent { target, remove: false, edits, set_as_of: None }];
         let transaction = Transaction { writes, ..Default::default() };
         [plain, Call::Transact { idempotency_key: None, transaction }]
             .map(|call| call.validate(&Attributes::default()).map_err(|error| error.code))

@@ -63,7 +63,7 @@ pub enum Input {
     Admin(AdminCommand),
     /// Whether the disk is now so nearly full that the role should add as little as it can.
     LowOnDisk(bool),
-    /// The machine's date, which a hub is given before each `Tick`.
+    /// The machine's date, which a hub or a gateway is given before each `Tick`.
     Date(Date),
     DateStepped(DateStep),
     /// The node has taken up this configuration. It may have skipped some versions.

@@ -11,6 +11,8 @@ use serde_json::{Value as Json, json};
 use tokio::io::{AsyncBufReadExt, AsyncReadExt, AsyncWriteExt, BufReader};
 use tokio::net::TcpStream;
 
+mod marks;
+
 struct HttpExchange {
     status: u16,
     head: String,

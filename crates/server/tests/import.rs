@@ -59,8 +59,14 @@ async fn an_import_leaves_position_zero_empty_and_overtakes_what_was_read_there(
             other => panic!("{other:?} answers no query"),
         }
     }
-    let error =
-        call(Call::Events { filter: filter(), after: Some(zero), limit }).await.unwrap_err();
+    let error = call(Call::Events {
+        filter: filter(),
+        after: Some(zero),
+        limit,
+        options: Default::default(),
+    })
+    .await
+    .unwrap_err();
     assert_eq!((error.code, error.kept), (Code::TooOld, Some((one, one))));
 
     let having_read = async |entity: &str| {

@@ -1,11 +1,22 @@
 //! The hashes that a [`Digest`](meridian_model::query::Digest) sums, with wrapping addition.
 
-use meridian_model::{Position, ValueRef, Write};
+use meridian_model::{Mark, Position, ValueRef, Write};
 use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
 
 use crate::Term;
 
-/// For `state`: one attribute that is present.
+/// For `state`: one attribute that has a mark, whether it is present or removed.
+pub fn marked_cell(marked_value: u64, version: Position) -> u64 {
+    xxh3_64_with_seed(&marked_value.to_le_bytes(), version.0)
+}
+
+/// The hash that [`marked_cell`] takes. It leaves out the version, which a write that loses changes.
+pub fn marked_value(entity: &str, attribute: &str, value: Option<ValueRef<'_>>, mark: Mark) -> u64 {
+    let seed = xxh3_64_with_seed(entity.as_bytes(), mark.get());
+    of_value(xxh3_64_with_seed(attribute.as_bytes(), seed), value)
+}
+
+/// For `state`: one attribute that is present and has no mark.
 pub fn cell(entity: &str, attribute: &str, value: ValueRef<'_>, version: Position) -> u64 {
     let seed = xxh3_64_with_seed(entity.as_bytes(), version.0);
     of_value(xxh3_64_with_seed(attribute.as_bytes(), seed), Some(value))
@@ -43,7 +54,11 @@ pub fn write(position: Position, write: &Write) -> u64 {
     let change =
         |(name, value): (&str, _)| of_value(xxh3_64_with_seed(name.as_bytes(), seed), value);
     let removal = xxh3_64_with_seed(&[write.removed.into()], seed);
-    write.changes.iter().map(change).fold(removal, u64::wrapping_add)
+    let precedence = write.changes.precedence();
+    let mark = precedence.mark().map(|mark| {
+        xxh3_64_with_seed(&mark.get().to_le_bytes(), seed ^ u64::from(precedence.may_lose()))
+    });
+    write.changes.iter().map(change).chain(mark).fold(removal, u64::wrapping_add)
 }
 
 fn of_value(seed: u64, value: Option<ValueRef<'_>>) -> u64 {

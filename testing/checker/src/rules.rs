@@ -146,27 +146,28 @@ impl<'a> StateBefore<'a> {
     /// What these writes leave in a field.
     fn after(&self, writes: &[WriteIntent], field: &Field) -> Result<Option<Value>, Decline> {
         let mut amounts = Vec::new();
-        let start = writes.iter().rev().find_map(|WriteIntent { target, remove, edits }| {
-            let edit = edits.iter().find(|(name, _)| *name == field.attribute).map(|it| &it.1);
-            let is_target = || match target {
-                WriteTarget::Key(key) => *key == field.entity,
-                WriteTarget::From(pointer) => {
-                    self.get(pointer) == Some(field.entity.clone().into())
+        let start =
+            writes.iter().rev().find_map(|WriteIntent { target, remove, edits, .. }| {
+                let edit = edits.iter().find(|(name, _)| *name == field.attribute).map(|it| &it.1);
+                let is_target = || match target {
+                    WriteTarget::Key(key) => *key == field.entity,
+                    WriteTarget::From(pointer) => {
+                        self.get(pointer) == Some(field.entity.clone().into())
+                    }
+                };
+                if (edit.is_none() && !remove) || !is_target() {
+                    return None;
                 }
-            };
-            if (edit.is_none() && !remove) || !is_target() {
-                return None;
-            }
-            match edit {
-                None | Some(Edit::Remove) => Some(None),
-                Some(Edit::Set(value)) => Some(Some(value.clone())),
-                Some(Edit::Copy(source)) => Some(self.get(source)),
-                Some(Edit::Add(amount) | Edit::ChainedAdd(amount)) => {
-                    amounts.push(amount);
-                    remove.then_some(None)
+                match edit {
+                    None | Some(Edit::Remove) => Some(None),
+                    Some(Edit::Set(value)) => Some(Some(value.clone())),
+                    Some(Edit::Copy(source)) => Some(self.get(source)),
+                    Some(Edit::Add(amount) | Edit::ChainedAdd(amount)) => {
+                        amounts.push(amount);
+                        remove.then_some(None)
+                    }
                 }
-            }
-        });
+            });
         amounts.into_iter().rev().try_fold(
             start.unwrap_or_else(|| self.get(field)),
             |found, amount| {

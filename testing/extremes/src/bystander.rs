@@ -178,7 +178,12 @@ impl<'a> Bystander<'a> {
         ensure!(is_whole, "its history after {} writes was {history:?}", round + 1);
 
         let filter = KeyFilter { entity: Some(entity), ..KeyFilter::default() };
-        let call = Call::Events { filter, after: Some(position.previous()), limit: 10 };
+        let call = Call::Events {
+            filter,
+            after: Some(position.previous()),
+            limit: 10,
+            options: Default::default(),
+        };
         let events = self.call("watch", call).await?;
         let is_seen = matches!(&events, Reply::Events { entries, .. }
             if entries.iter().map(|entry| entry.position).eq([position]));

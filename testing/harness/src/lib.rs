@@ -233,8 +233,12 @@ impl TestCluster {
     pub async fn log(&self) -> Vec<ChangeEvent> {
         let (last, mut after, mut log) = (self.position().await, Position::ZERO, Vec::new());
         while after < last {
-            let call =
-                Call::Events { filter: Default::default(), after: Some(after), limit: 1_000 };
+            let call = Call::Events {
+                filter: Default::default(),
+                after: Some(after),
+                limit: 1_000,
+                options: Default::default(),
+            };
             let reply = self.call(request(call)).await.unwrap().reply;
             let Reply::Events { entries, through, .. } = reply else { panic!("{reply:?}") };
             log.extend(entries);

@@ -47,6 +47,9 @@ impl PathCoverage {
                 "verdict: repeated for a resend"
             }
             Ok(Outcome::Committed { .. }) => "verdict: committed",
+            Ok(Outcome::Rejected { values_omitted: true, .. }) => {
+                "verdict: rejected, without values"
+            }
             Ok(Outcome::Rejected { .. }) => "verdict: rejected",
             Ok(Outcome::Declined { .. }) => "verdict: declined",
             Ok(Outcome::Expired { .. }) => "verdict: expired",
@@ -70,6 +73,14 @@ impl PathCoverage {
                 if changes.iter().any(|change| change.forgotten) =>
             {
                 self.note("answer: history, partly forgotten");
+            }
+            Ok(CallResponse { reply: Reply::Events { entries, .. }, .. })
+                if entries.iter().any(|entry| !entry.values.is_empty()) =>
+            {
+                self.note("answer: events, with values");
+            }
+            Err(error) if error.message.contains("may have lost") => {
+                self.note("error: a watch knows no marks")
             }
             Err(error) if is_about_reuse(error) => self.note("error: id reused"),
             Err(error) if is_about_quota(error) => self.note("error: over quota"),

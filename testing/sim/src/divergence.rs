@@ -358,7 +358,12 @@ fn history(page: Option<PageToken>) -> Call {
 fn take_as_read_at(position: Position) -> Call {
     let reads = vec![Read { entity: "slot/7".into(), attributes: Selection::All, position }];
     let edits = [("owner".into(), Edit::Set("taker".into()))].into_iter().collect();
-    let take = WriteIntent { target: WriteTarget::Key("slot/7".into()), remove: false, edits };
+    let take = WriteIntent {
+        target: WriteTarget::Key("slot/7".into()),
+        remove: false,
+        edits,
+        set_as_of: None,
+    };
     let transaction = Transaction { reads, writes: vec![take], ..Transaction::default() };
     Call::Transact { idempotency_key: None, transaction }
 }

@@ -83,6 +83,11 @@ const FAMILIES: &[SeedFamily] = &[
         "snapshots: rebuilt",
         "snapshots: rejoined without some acks",
     ]),
+    family("writes with as_of", MARKS, 32, 200).reaching(&[
+        "answer: events, with values",
+        "error: a watch knows no marks",
+        "verdict: rejected, without values",
+    ]),
     family("runs of writes", RUNS, 8, 200),
     family("deposed leaders", DEPOSED_LEADERS, 96, 96),
     family("hubs older than their stripes", SKEWED_SNAPSHOTS, 20, 50)

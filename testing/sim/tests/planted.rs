@@ -6,8 +6,8 @@ use std::{iter, thread};
 
 use meridian_protocol::planted::{Bug, plant};
 use meridian_sim::{
-    CHAINS, CHANGES, DEPOSED_LEADERS, DISASTERS, Detail, FORGETFUL, LAGS, PHANTOMS, REPLACEMENTS,
-    RESHARDS, ROLLBACKS, RUNS, SKEWED_SNAPSHOTS, SNAPSHOTS, erosions, run,
+    CHAINS, CHANGES, DEPOSED_LEADERS, DISASTERS, Detail, FORGETFUL, LAGS, MARKS, PHANTOMS,
+    REPLACEMENTS, RESHARDS, ROLLBACKS, RUNS, SKEWED_SNAPSHOTS, SNAPSHOTS, erosions, run,
 };
 
 /// A small part of the sweep that every change must pass. The search stops at the first catch.
@@ -281,4 +281,44 @@ fn a_pointer_followed_past_a_tokens_key_scope() {
 #[test]
 fn a_search_that_sees_past_a_tokens_key_scope() {
     assert_caught(Bug::SearchOutsideScope, "wrong hits");
+}
+
+#[test]
+fn a_screen_that_lists_only_the_last_write_to_an_input() {
+    assert_caught_from(MARKS, Bug::ListOnlyLastWrite, "and a serial scan");
+}
+
+#[test]
+fn a_certifier_that_ignores_the_marks_of_a_pre_read() {
+    assert_caught_from(MARKS, Bug::IgnorePreReadMarks, "and a serial scan");
+}
+
+#[test]
+fn a_rejection_with_the_value_of_a_write_that_lost() {
+    assert_caught_from(MARKS, Bug::RejectWithLoser, "a serial scan Ok(Rejected");
+}
+
+#[test]
+fn a_transaction_that_leaves_no_mark() {
+    assert_caught_from(MARKS, Bug::DropSetAsOf, "Overrides");
+}
+
+#[test]
+fn an_index_that_takes_every_write_for_a_winner() {
+    assert_caught_from(MARKS, Bug::IndexLosers, "wrong hits");
+}
+
+#[test]
+fn a_compaction_that_brings_a_cleared_mark_back() {
+    assert_caught_from(MARKS, Bug::CompactAwayClearing, "wrong state");
+}
+
+#[test]
+fn a_large_entity_in_which_late_writes_win() {
+    assert_caught_from(MARKS, Bug::SplitIgnoresMarks, "wrong state");
+}
+
+#[test]
+fn a_watch_that_passes_on_writes_which_may_have_lost() {
+    assert_caught_from(MARKS, Bug::WatchPastMarks, "knows no marks");
 }

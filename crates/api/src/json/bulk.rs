@@ -4,7 +4,7 @@ use base64::display::Base64Display;
 use base64::engine::general_purpose::STANDARD;
 use meridian_model::api::WriteResult;
 use meridian_model::query::{Change, ChangeEvent, EntityState};
-use meridian_model::{Changes, Cluster, Date, Key, Position, RequestId, ValueRef, Write};
+use meridian_model::{Changes, Cluster, Date, Key, Mark, Position, RequestId, ValueRef, Write};
 use serde::ser::SerializeMap;
 use serde::{Serialize, Serializer};
 
@@ -69,21 +69,25 @@ pub(super) fn results(results: &[WriteResult]) -> impl Serialize {
     })
 }
 
-pub(super) fn entities(entities: &[(Key, EntityState)]) -> impl Serialize {
-    LazyObject(|| entities.iter().map(|(key, state)| (key, present(state))))
+/// With `lists_marks`, a removed attribute that has a mark is listed too, with a null value.
+pub(super) fn entities(entities: &[(Key, EntityState)], lists_marks: bool) -> impl Serialize {
+    LazyObject(move || entities.iter().map(move |(key, state)| (key, cells(state, lists_marks))))
 }
 
-fn present(state: &EntityState) -> impl Serialize {
+fn cells(state: &EntityState, lists_marks: bool) -> impl Serialize {
     #[derive(Serialize)]
     struct CellJson<'a> {
-        value: ValueJson<'a>,
+        value: Option<ValueJson<'a>>,
         version: Position,
+        #[serde(skip_serializing_if = "Option::is_none")]
+        as_of: Option<Mark>,
     }
 
-    LazyObject(|| {
-        let cells = state.cell_refs();
-        cells
-            .filter_map(|(name, version, it)| Some((name, CellJson { value: value(it)?, version })))
+    LazyObject(move || {
+        state.cell_refs().filter_map(move |(name, version, found, as_of)| {
+            let is_listed = found.is_some() || (lists_marks && as_of.is_some());
+            is_listed.then(|| (name, CellJson { value: value(found), version, as_of }))
+        })
     })
 }
 
@@ -101,16 +105,23 @@ fn write(write: &Write) -> impl Serialize {
         #[serde(skip_serializing_if = "std::ops::Not::not")]
         remove: bool,
         set: T,
+        #[serde(skip_serializing_if = "Option::is_none")]
+        as_of: Option<Mark>,
+        #[serde(skip_serializing_if = "Option::is_none")]
+        set_as_of: Option<Mark>,
     }
 
-    WriteJson { remove: write.removed, set: changes(&write.changes) }
+    let (as_of, set_as_of) = write.changes.precedence().fields();
+    WriteJson { remove: write.removed, set: changes(&write.changes), as_of, set_as_of }
 }
 
 #[derive(Serialize)]
-struct EventWriteJson<'a, T> {
+struct EventWriteJson<'a, T, V> {
     entity: &'a Key,
     #[serde(flatten)]
     write: T,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    values: Option<V>,
 }
 
 pub(super) fn history<'a>(changes: &'a [Change], cluster: &'a Cluster) -> impl Serialize {
@@ -151,9 +162,12 @@ pub struct EntryJson<'a> {
 
 impl Serialize for EntryJson<'_> {
     fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
-        let ChangeEvent { position, time, origin, id, writes } = self.entry;
+        let ChangeEvent { position, time, origin, id, writes, values } = self.entry;
         let writes = LazyArray(|| {
-            writes.iter().map(|it| EventWriteJson { entity: &it.entity, write: write(it) })
+            writes.iter().enumerate().map(|(nth, it)| {
+                let values = values.get(nth).map(|state| cells(state, false));
+                EventWriteJson { entity: &it.entity, write: write(it), values }
+            })
         });
         let mut map = serializer.serialize_map(None)?;
         map.serialize_entry("position", position)?;

@@ -2,7 +2,9 @@
 
 use std::collections::BTreeSet;
 
-use meridian_model::api::{Ack, Call, CallRequest, Error, IdempotencyKey, PageToken, PlainWrite};
+use meridian_model::api::{
+    Ack, Call, CallRequest, Error, IdempotencyKey, PageToken, PlainWrite, WatchOptions,
+};
 use meridian_model::query::{KeyFilter, Search};
 use meridian_model::shedding::CallFamily;
 use meridian_model::{
@@ -148,6 +150,9 @@ body!(WriteBody {
     entity: Key,
     set: Option<ByName<Option<Scalar>>>,
     remove: Option<bool>,
+    #[serde(default, deserialize_with = "whole")]
+    as_of: Option<u64>,
+    as_of_time: Option<String>,
     ack: Option<String>,
     id: Option<StrictObject<RequestIdJson>>,
 });
@@ -160,6 +165,7 @@ fn write(body: WriteBody) -> Result<CallRequest, Error> {
     }
     let ack = ack(body.ack)?;
     let changes = changes(body.set.ok_or_else(|| Error::invalid("missing field `set`"))?);
+    let changes = changes.with_as_of(crate::as_of(body.as_of, body.as_of_time.as_deref())?);
     let call = Call::Write {
         idempotency_key: idempotency_key(body.id)?,
         entity: body.entity,
@@ -186,6 +192,9 @@ fn changes(ByName(set): ByName<Option<Scalar>>) -> Changes {
 struct PlainWriteJson {
     entity: Key,
     set: ByName<Option<Scalar>>,
+    #[serde(default, deserialize_with = "whole")]
+    as_of: Option<u64>,
+    as_of_time: Option<String>,
     id: Option<StrictObject<RequestIdJson>>,
 }
 
@@ -201,8 +210,9 @@ fn writes(body: WritesBody) -> Result<CallRequest, Error> {
             "these writes are separate requests: give each an `id` of its own",
         ));
     }
-    let write = |StrictObject(PlainWriteJson { entity, set, id })| {
-        Ok(PlainWrite { idempotency_key: idempotency_key(id)?, entity, changes: changes(set) })
+    let write = |StrictObject(PlainWriteJson { entity, set, as_of, as_of_time, id })| {
+        let changes = changes(set).with_as_of(crate::as_of(as_of, as_of_time.as_deref())?);
+        Ok(PlainWrite { idempotency_key: idempotency_key(id)?, entity, changes })
     };
     let writes = body.writes.0.into_iter().map(write).collect::<Result<_, Error>>()?;
     request(Call::Writes { writes, ack: ack(body.ack)? }, body.bookmark, body.timeout_ms)
@@ -221,7 +231,7 @@ fn transact(body: TransactBody) -> Result<CallRequest, Error> {
         reads: objects(body.reads),
         searches: objects(body.searches),
         conditions: items(body.conditions).map(|condition| condition.0).collect(),
-        writes: objects(body.writes),
+        writes: items(body.writes).map(|intent| intent.0.try_into()).collect::<Result<_, _>>()?,
         ..Default::default()
     };
     let call = Call::Transact { idempotency_key: idempotency_key(body.id)?, transaction };
@@ -298,6 +308,7 @@ fn search(body: SearchBody) -> Result<CallRequest, Error> {
 
 body!(ScanBody {
     prefix: Option<Key>,
+    marks: Option<bool>,
     #[serde(default, deserialize_with = "whole")]
     limit: Option<u32>,
     page: Option<String>,
@@ -318,8 +329,11 @@ fn scan(body: ScanBody) -> Result<(CallRequest, ScanQuestion), Error> {
     let (prefix, limit) =
         (body.prefix.unwrap_or_default(), body.limit.unwrap_or(limits::DEFAULT_PAGE));
     let mut bookmark = parse_bookmark(body.bookmark)?;
-    let (call, question) =
+    let (mut call, question) =
         ScanCursor::call(prefix, limit, body.page.map(PageToken), at, &mut bookmark)?;
+    if let Call::Scan { marks, .. } = &mut call {
+        *marks = body.marks == Some(true);
+    }
     Ok((CallRequest { bookmark, ..request(call, None, body.timeout_ms)? }, question))
 }
 
@@ -360,6 +374,8 @@ pub struct WatchQuery {
     entity: Option<Key>,
     prefix: Option<Key>,
     share: Option<String>,
+    marks: Option<bool>,
+    values: Option<bool>,
     bookmark: Option<String>,
     /// How long refusals are waited out before the watch fails.
     timeout_ms: Option<u64>,
@@ -400,6 +416,8 @@ impl WatchQuery {
             }
             _ => WatchCursor::new(filter, start),
         };
-        Ok((cursor, bookmark))
+        let options =
+            WatchOptions { marks: self.marks == Some(true), values: self.values == Some(true) };
+        Ok((cursor.with_options(options), bookmark))
     }
 }

@@ -76,11 +76,11 @@ impl Serialize for ResponseBody<'_> {
             }
             Reply::Transact(verdict) => outcome(verdict),
             Reply::Read { position, entities } => {
-                page(&mut map, *position, "entities", &bulk::entities(entities))?;
+                page(&mut map, *position, "entities", &bulk::entities(entities, false))?;
                 json!({})
             }
             Reply::PendingRead { position, entities, pending } => {
-                page(&mut map, *position, "entities", &bulk::entities(entities))?;
+                page(&mut map, *position, "entities", &bulk::entities(entities, false))?;
                 let pending = pending.iter().map(|(field, it)| found(field, it.as_ref(), false));
                 json!({"pending": Json::from_iter(pending)})
             }
@@ -88,7 +88,7 @@ impl Serialize for ResponseBody<'_> {
                 page(&mut map, *position, "entities", entities)?;
                 values
                     .iter()
-                    .try_for_each(|it| map.serialize_entry("values", &bulk::entities(it)))?;
+                    .try_for_each(|it| map.serialize_entry("values", &bulk::entities(it, false)))?;
                 count.iter().try_for_each(|count| map.serialize_entry("count", count))?;
                 json!({"next_page": next_page})
             }
@@ -97,7 +97,8 @@ impl Serialize for ResponseBody<'_> {
                 json!({"next_page": next_page})
             }
             Reply::Scan { position, entities, more, partial } => {
-                page(&mut map, *position, "entities", &bulk::entities(entities))?;
+                // A scan has removals only if it was asked for marks.
+                page(&mut map, *position, "entities", &bulk::entities(entities, true))?;
                 let next_page = ScanCursor::token_after(scan, response);
                 json!({"more": more, "partial": partial, "next_page": next_page})
             }

@@ -1,5 +1,6 @@
 //! Reads the parts of a transaction.
 
+use meridian_model::api::Error;
 use meridian_model::{
     Condition, Edit, Field, Key, Name, Position, Read, SearchRead, Selection, Test, WriteIntent,
     WriteTarget, limits,
@@ -131,16 +132,22 @@ pub(super) struct IntentJson {
     set: Option<ByName<Option<Scalar>>>,
     add: Option<ByName<Scalar>>,
     copy: Option<ByName<StrictObject<FieldJson>>>,
+    #[serde(default, deserialize_with = "whole")]
+    set_as_of: Option<u64>,
+    set_as_of_time: Option<String>,
 }
 
-impl From<IntentJson> for WriteIntent {
-    fn from(json: IntentJson) -> Self {
+impl TryFrom<IntentJson> for WriteIntent {
+    type Error = Error;
+
+    fn try_from(json: IntentJson) -> Result<Self, Error> {
+        let set_as_of = crate::as_of(json.set_as_of, json.set_as_of_time.as_deref())?;
         let set = entries(json.set)
             .map(|(name, value)| (name, value.map_or(Edit::Remove, |value| Edit::Set(value.0))));
         let add = entries(json.add).map(|(name, amount)| (name, Edit::Add(amount.0)));
         let copy = entries(json.copy).map(|(name, field)| (name, Edit::Copy(field.into())));
         let edits = set.chain(add).chain(copy).collect();
-        Self { target: json.entity, remove: json.remove == Some(true), edits }
+        Ok(Self { target: json.entity, remove: json.remove == Some(true), edits, set_as_of })
     }
 }
 

@@ -19,10 +19,12 @@ pub(super) fn invalid<T>(why: impl Into<String>) -> Decoded<T> {
     Err(Error::invalid(why).into())
 }
 
-/// Every field in `proto/` has a number below this, so its key is one byte.
+/// Every field in `proto/` but the guards has a number below this, so its key is one byte.
 const FIELD_NUMBERS: usize = 16;
 /// The numbers kept for later fields that change a message's meaning, and so cannot be skipped.
 const MUST_UNDERSTAND: RangeInclusive<u32> = 1_000..=1_999;
+/// The *guards* are those of them that some message has. Each is a varint.
+const GUARDS: [u32; 2] = [1_000, 1_001];
 /// How deeply messages may nest.
 const DEPTH: u8 = 32;
 
@@ -79,6 +81,16 @@ impl ProtoWriter<'_> {
     #[inline]
     pub(super) fn put<'a>(&mut self, number: usize, value: &impl ProtoField<'a>) -> &mut Self {
         value.put(number, self);
+        self
+    }
+
+    /// Writes those of the [`GUARDS`] that are set.
+    pub(super) fn put_guards(&mut self, values: [Option<u64>; 2]) -> &mut Self {
+        for (number, value) in GUARDS.into_iter().zip(values) {
+            value
+                .iter()
+                .for_each(|value| prost::encoding::uint64::encode(number, value, self.bytes));
+        }
         self
     }
 
@@ -145,20 +157,38 @@ pub(super) struct ProtoReader<'a> {
     present: u16,
     /// A bit for each field number that occurs more than once.
     repeated: u16,
+    /// As `offsets`, for the guards that have yet to be [taken](Self::take_guards).
+    guards: Cell<[u32; 2]>,
     budget: &'a FieldBudget,
     depth: u8,
 }
 
 impl<'a> ProtoReader<'a> {
-    pub(super) fn new(bytes: &'a [u8], budget: &'a FieldBudget) -> Decoded<Self> {
-        let mut reader = Self::unlocated(bytes, budget, 0);
-        reader.locate_fields()?;
-        Ok(reader)
+    /// Reads a message that is inside no other.
+    pub(super) fn read<T>(
+        bytes: &'a [u8],
+        budget: &'a FieldBudget,
+        read: impl FnOnce(&Self) -> Decoded<T>,
+    ) -> Decoded<T> {
+        Self::read_at_depth(bytes, budget, 0, read)
     }
 
+    /// Fails if the message has a guard that `read` does not take.
     #[inline]
-    fn unlocated(bytes: &'a [u8], budget: &'a FieldBudget, depth: u8) -> Self {
-        Self { bytes, offsets: [0; FIELD_NUMBERS], present: 0, repeated: 0, budget, depth }
+    fn read_at_depth<T>(
+        bytes: &'a [u8],
+        budget: &'a FieldBudget,
+        depth: u8,
+        read: impl FnOnce(&Self) -> Decoded<T>,
+    ) -> Decoded<T> {
+        let (offsets, guards) = ([0; FIELD_NUMBERS], Cell::default());
+        let mut reader = Self { bytes, offsets, present: 0, repeated: 0, guards, budget, depth };
+        reader.locate_fields()?;
+        let message = read(&reader);
+        match reader.guards.get() {
+            [0, 0] => message,
+            [first, _] => message.and_then(|_| not_understood(GUARDS[usize::from(first == 0)])),
+        }
     }
 
     #[inline]
@@ -173,10 +203,14 @@ impl<'a> ProtoReader<'a> {
                     self.present |= 1 << number;
                     skip_payload(*key, payload)
                 }
-                // A longer key, so an unknown field.
+                // A longer key, so a guard or an unknown field.
                 _ => {
-                    check_long_key(rest)?;
-                    self.present |= 1;
+                    match guard_or_unknown(rest)? {
+                        Some((nth, value)) => {
+                            self.guards.get_mut()[nth] = (self.bytes.len() - value.len()) as u32
+                        }
+                        None => self.present |= 1,
+                    }
                     skip_field(rest)
                 }
             };
@@ -194,6 +228,20 @@ impl<'a> ProtoReader<'a> {
     #[inline]
     pub(super) fn get<T: ProtoField<'a>>(&self, number: usize) -> Decoded<T> {
         T::get(self, number)
+    }
+
+    /// The value of each of the [`GUARDS`], for a message that has both.
+    #[inline]
+    pub(super) fn take_guards(&self) -> [Option<u64>; 2] {
+        [0, 1].map(|nth| self.take_guard(nth))
+    }
+
+    #[inline]
+    pub(super) fn take_guard(&self, nth: usize) -> Option<u64> {
+        let mut offsets = self.guards.get();
+        let offset = std::mem::take(&mut offsets[nth]) as usize;
+        self.guards.set(offsets);
+        (offset > 0).then(|| split_varint(&self.bytes[offset..]).expect(LOCATED).0)
     }
 
     pub(super) fn has(&self, number: usize) -> bool {
@@ -247,9 +295,7 @@ impl<'a> ProtoReader<'a> {
         if self.repeated & 1 << number != 0 {
             return invalid("an embedded message is sent twice, and the two are not merged");
         }
-        let mut inner = Self::unlocated(self.get(number)?, self.budget, self.depth + 1);
-        inner.locate_fields()?;
-        read(&inner)
+        Self::read_at_depth(self.get(number)?, self.budget, self.depth + 1, read)
     }
 
     /// What follows a field's key. A missing field reads as zeros, which encode every default.
@@ -263,20 +309,26 @@ impl<'a> ProtoReader<'a> {
     }
 }
 
-/// Checks that a field whose key has several bytes may be skipped. A padded key could hide a known
-/// field.
-#[cold]
-fn check_long_key(field: &[u8]) -> Decoded<()> {
+/// Checks a field whose key has several bytes, since a padded key could hide a known field. Returns
+/// which guard it is and what follows its key, or `None` if it may be skipped.
+fn guard_or_unknown(field: &[u8]) -> Decoded<Option<(usize, &[u8])>> {
     let mut payload = field;
-    match prost::encoding::decode_key(&mut payload) {
-        Ok((number, _)) if MUST_UNDERSTAND.contains(&number) => {
-            invalid(format!("field {number} is of a later release, and cannot be ignored"))
-        }
-        Ok((number, _)) if prost::encoding::key_len(number) == field.len() - payload.len() => {
-            Ok(())
-        }
-        _ => invalid("a field's key is overlong or out of range"),
+    let key = prost::encoding::decode_key(&mut payload).ok();
+    let is_shortest =
+        |(number, _): &(u32, _)| prost::encoding::key_len(*number) == field.len() - payload.len();
+    let Some((number, wire_type)) = key.filter(is_shortest) else {
+        return invalid("a field's key is overlong or out of range");
+    };
+    match GUARDS.iter().position(|guard| *guard == number) {
+        Some(nth) if wire_type as u8 == VARINT => Ok(Some((nth, payload))),
+        _ if MUST_UNDERSTAND.contains(&number) => not_understood(number),
+        _ => Ok(None),
     }
+}
+
+#[cold]
+fn not_understood<T>(number: u32) -> Decoded<T> {
+    invalid(format!("field {number} is of a later release, and cannot be ignored"))
 }
 
 /// Each of these three returns the bytes that follow, or `None` if the input is malformed.

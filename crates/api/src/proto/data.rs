@@ -3,8 +3,8 @@
 use meridian_model::api::At;
 use meridian_model::query::{Cell, ChangeEvent, EntityState, KeyFilter};
 use meridian_model::{
-    Buckets, Changes, Date, Field, Key, Name, Position, Region, RequestId, Selection, Value,
-    ValueRef, Write,
+    AsOf, Buckets, Changes, Date, Field, Key, Mark, Name, Position, Precedence, Region, RequestId,
+    Selection, Value, ValueRef, Write,
 };
 
 use super::codec::{
@@ -12,9 +12,8 @@ use super::codec::{
 };
 
 message!(Field { entity = 1, attribute = 2 });
-message!(Write { entity = 1, removed = 2, changes = 3 });
 message!(RequestId { client = 1, sequence = 2 });
-message!(Cell { attribute = 1, version = 2, value = 3 });
+message!(Cell { attribute = 1, version = 2, value = 3, mark = 4 });
 message!(Buckets { start = 1, end = 2 });
 // `Attribute`, in a write and in a search.
 message!((name: &'a str = 1, value: Option<ValueRef<'a>> = 2));
@@ -25,6 +24,7 @@ message!((entity: Key = 1, attributes: Selection = 2));
 encoded_as! {
     Position as u64: |it| it.0, |it| Ok(Position(it));
     Date as u64: |it| it.as_micros(), |it| Ok(Date::from_micros(it));
+    Mark as u64: |it| it.get(), |it| Ok(Mark::try_from(it)?);
     Value as ValueRef<'_>: Value::as_ref, |it| Ok(it.to_owned());
 }
 
@@ -51,7 +51,21 @@ impl<'a> ProtoMessage<'a> for ValueRef<'a> {
     }
 }
 
-/// A `repeated Attribute`.
+impl ProtoMessage<'_> for Write {
+    fn write(&self, out: &mut ProtoWriter<'_>) {
+        let (as_of, set_as_of) = self.changes.precedence().fields();
+        out.put(1, &self.entity).put(2, &self.removed).put(3, &self.changes);
+        out.put(4, &as_of).put(5, &set_as_of);
+    }
+
+    fn read(write: &ProtoReader<'_>) -> Decoded<Self> {
+        let precedence = Precedence::from_fields(write.get(4)?, write.get(5)?);
+        let changes = write.get::<Changes>(3)?.with_precedence(precedence);
+        Ok(Self { entity: write.get(1)?, removed: write.get(2)?, changes })
+    }
+}
+
+/// A `repeated Attribute`. Its message has the mark in fields of its own.
 impl ProtoField<'_> for Changes {
     fn put(&self, number: usize, out: &mut ProtoWriter<'_>) {
         self.iter().for_each(|change| change.put(number, out));
@@ -94,11 +108,22 @@ impl ProtoMessage<'_> for ChangeEvent {
             .put(3, &id)
             .put(4, &self.writes)
             .put(5, &self.time);
+        for (write, state) in self.writes.iter().zip(&self.values) {
+            out.embed(6, |entity| _ = entity.put(1, &write.entity).put(2, &state.cells));
+        }
     }
 
     fn read(entry: &ProtoReader<'_>) -> Decoded<Self> {
         let (position, origin) = (entry.get(1)?, entry.get(2)?);
-        Ok(Self { position, time: entry.get(5)?, origin, id: entry.get(3)?, writes: entry.get(4)? })
+        let values = entry.each::<(Key, _)>(6).map(|it| Ok(it?.1)).collect::<Decoded<_>>()?;
+        Ok(Self {
+            position,
+            time: entry.get(5)?,
+            origin,
+            id: entry.get(3)?,
+            writes: entry.get(4)?,
+            values,
+        })
     }
 }
 
@@ -147,4 +172,14 @@ impl ProtoMessage<'_> for At {
             _ => Ok(Self::Recent),
         }
     }
+}
+
+/// The guards of a write: its mark as a number, or as a time.
+pub(super) fn as_of_guards(as_of: Option<AsOf>) -> [Option<u64>; 2] {
+    [false, true].map(|is_time| as_of.filter(|it| it.is_time == is_time).map(|it| it.mark.get()))
+}
+
+pub(super) fn take_as_of(write: &ProtoReader<'_>) -> Decoded<Option<AsOf>> {
+    let [number, time] = write.take_guards();
+    Ok(AsOf::from_fields(number, time.map(Date::from_micros))?)
 }

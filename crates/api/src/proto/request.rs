@@ -4,16 +4,18 @@ use std::io::Write;
 use std::time::Duration;
 
 use bytes::Bytes;
-use meridian_model::api::{Ack, Call, CallRequest, Error, IdempotencyKey, PageToken, PlainWrite};
+use meridian_model::api::{
+    Ack, Call, CallRequest, Error, IdempotencyKey, PageToken, PlainWrite, WatchOptions,
+};
 use meridian_model::query::Search;
 use meridian_model::shedding::{CallFamily, Stage, Ticket};
-use meridian_model::{Bookmark, RequestId, Stamp, Transaction, limits};
+use meridian_model::{Bookmark, Changes, RequestId, Stamp, Transaction, limits};
 
 use super::BOOKMARK;
 use super::codec::{
     Decoded, FieldBudget, ProtoField, ProtoMessage, ProtoReader, ProtoWriter, encoded_as, invalid,
-    message,
 };
+use super::data::{as_of_guards, take_as_of};
 use super::transaction::read_set;
 use crate::watch::{Start, WatchCursor};
 
@@ -130,7 +132,10 @@ pub fn decode_watch(bytes: &[u8]) -> Result<(WatchCursor, Option<Bookmark>), Err
             }
             _ => Start::Now,
         };
-        Ok((WatchCursor::new(watch.get(1)?, start), read_bookmark(watch)?))
+        Ok((
+            WatchCursor::new(watch.get(1)?, start).with_options(take_options(watch)),
+            read_bookmark(watch)?,
+        ))
     })
 }
 
@@ -148,13 +153,14 @@ pub fn decode_session(bytes: &Bytes) -> Result<(bool, Vec<(u64, Bytes)>), Error>
 
 fn decode<T>(bytes: &[u8], read: impl FnOnce(&ProtoReader<'_>) -> Decoded<T>) -> Result<T, Error> {
     let budget = FieldBudget::of_request();
-    ProtoReader::new(bytes, &budget).and_then(|message| read(&message)).map_err(|error| *error)
+    ProtoReader::read(bytes, &budget, read).map_err(|error| *error)
 }
 
 fn write_call(call: &Call, out: &mut ProtoWriter<'_>) {
     match call {
         Call::Write { idempotency_key, entity, changes, ack } => {
-            out.put(1, entity).put(2, changes).put(3, ack).put(12, idempotency_key)
+            out.put(1, entity).put(2, changes).put(3, ack).put(12, idempotency_key);
+            out.put_guards(as_of_guards(changes.as_of()))
         }
         Call::Writes { writes, ack } => out.put(1, writes).put(3, ack),
         Call::Transact { idempotency_key, transaction } => {
@@ -182,11 +188,14 @@ fn write_call(call: &Call, out: &mut ProtoWriter<'_>) {
         Call::History { entity, limit, page, at } => {
             out.put(1, entity).put(2, limit).put(3, page).put(4, at)
         }
-        Call::Scan { filter, after, after_attribute, limit, at, for_watch } => {
+        Call::Scan { filter, after, after_attribute, limit, at, for_watch, marks } => {
             out.put(1, filter).put(2, after).put(3, limit).put(4, at);
-            out.put(5, after_attribute).put(6, for_watch)
+            out.put(5, after_attribute).put(6, for_watch).put_guards([marks.then_some(1), None])
         }
-        Call::Events { filter, after, limit } => out.put(1, filter).put(2, after).put(3, limit),
+        Call::Events { filter, after, limit, options } => {
+            out.put(1, filter).put(2, after).put(3, limit);
+            out.put_guards([options.marks, options.values].map(|is_set| is_set.then_some(1)))
+        }
         Call::Verify { resume } => out.put(1, resume),
         Call::Import { recipe } => out.put(1, recipe),
         Call::Stamp => out,
@@ -231,9 +240,15 @@ fn read_request(number: usize, it: &ProtoReader<'_>) -> Decoded<CallRequest> {
                 limit: limit(3)?,
                 at: it.get(4)?,
                 for_watch: it.get(6)?,
+                marks: it.take_guard(0) > Some(0),
             }
         }
-        EVENTS => Call::Events { filter: it.get(1)?, after: it.get(2)?, limit: limit(3)? },
+        EVENTS => Call::Events {
+            filter: it.get(1)?,
+            after: it.get(2)?,
+            limit: limit(3)?,
+            options: take_options(it),
+        },
         VERIFY => Call::Verify { resume: it.get(1)? },
         IMPORT => Call::Import { recipe: it.get(1)? },
         STAMP => Call::Stamp,
@@ -248,7 +263,23 @@ fn read_bookmark(request: &ProtoReader<'_>) -> Decoded<Option<Bookmark>> {
     Ok((!text.is_empty()).then(|| text.parse()).transpose()?)
 }
 
-message!(PlainWrite { entity = 1, changes = 2, idempotency_key = 12 });
+fn take_options(watch: &ProtoReader<'_>) -> WatchOptions {
+    let [marks, values] = watch.take_guards().map(|flag| flag > Some(0));
+    WatchOptions { marks, values }
+}
+
+impl ProtoMessage<'_> for PlainWrite {
+    fn write(&self, out: &mut ProtoWriter<'_>) {
+        out.put(1, &self.entity).put(2, &self.changes).put(12, &self.idempotency_key);
+        out.put_guards(as_of_guards(self.changes.as_of()));
+    }
+
+    fn read(write: &ProtoReader<'_>) -> Decoded<Self> {
+        let (entity, changes) =
+            (write.get(1)?, write.get::<Changes>(2)?.with_as_of(take_as_of(write)?));
+        Ok(Self { entity, changes, idempotency_key: write.get(12)? })
+    }
+}
 
 /// A type whose text is opaque to clients. Every answer has two, so they are spelled in place.
 macro_rules! spelled {

@@ -53,7 +53,7 @@ pub fn encode_level(level: Option<Level>, bytes: &mut Vec<u8>) {
 /// The level in a `Response`, if it has one that can be understood.
 pub fn decode_level(bytes: &[u8]) -> Option<Level> {
     let budget = FieldBudget::unlimited();
-    ProtoReader::new(bytes, &budget).ok()?.get::<&str>(LEVEL).ok()?.parse().ok()
+    ProtoReader::read(bytes, &budget, |it| it.get::<&str>(LEVEL)).ok()?.parse().ok()
 }
 
 /// Appends the response of a unary gRPC method: a `WriteResponse`, a `ReadResponse`, and so on.
@@ -90,7 +90,7 @@ pub fn encode_session(
 /// request, so it becomes [`Code::Unknown`].
 pub fn decode_response(bytes: &[u8]) -> Result<CallResponse, Error> {
     let budget = FieldBudget::unlimited();
-    let answer = ProtoReader::new(bytes, &budget).and_then(|it| match it.which(WRITE..=STAMP)? {
+    let answer = ProtoReader::read(bytes, &budget, |it| match it.which(WRITE..=STAMP)? {
         0 if it.has(ERROR) => it.get(ERROR).map(Err),
         _ if it.has(ERROR) => invalid("it has both a reply and an error"),
         number => it.embedded(number, |reply| read_response(number, reply)).map(Ok),
@@ -113,7 +113,7 @@ pub fn status_from_error(error: Error) -> Status {
 pub fn error_from_status(status: &Status) -> Error {
     let trailer = status.metadata().get_bin(ERROR_TRAILER).and_then(|value| value.to_bytes().ok());
     let budget = FieldBudget::unlimited();
-    let typed = trailer.and_then(|it| Error::read(&ProtoReader::new(&it, &budget).ok()?).ok());
+    let typed = trailer.and_then(|it| ProtoReader::read(&it, &budget, Error::read).ok());
     typed.unwrap_or_else(|| Error::new(Code::Unknown, status.message()))
 }
 

@@ -6,6 +6,7 @@ use meridian_model::{
 };
 
 use super::codec::{Decoded, ProtoMessage, ProtoReader, ProtoWriter, invalid, message};
+use super::data::{as_of_guards, take_as_of};
 
 message!(Read { entity = 1, attributes = 2, position = 3 });
 message!(Conflict { entity = 1, attribute = 2, overtaken_at = 3, value = 4 });
@@ -122,7 +123,7 @@ impl ProtoMessage<'_> for WriteIntent {
             WriteTarget::Key(entity) => out.put(1, entity),
             WriteTarget::From(field) => out.put(2, field),
         };
-        out.put(3, &self.remove).put(4, &self.edits);
+        out.put(3, &self.remove).put(4, &self.edits).put_guards(as_of_guards(self.set_as_of));
     }
 
     fn read(intent: &ProtoReader<'_>) -> Decoded<Self> {
@@ -131,7 +132,12 @@ impl ProtoMessage<'_> for WriteIntent {
             2 => WriteTarget::From(intent.get(2)?),
             _ => return invalid("a write's target is missing"),
         };
-        Ok(Self { target, remove: intent.get(3)?, edits: intent.get(4)? })
+        Ok(Self {
+            target,
+            remove: intent.get(3)?,
+            edits: intent.get(4)?,
+            set_as_of: take_as_of(intent)?,
+        })
     }
 }
 

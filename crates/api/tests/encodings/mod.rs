@@ -37,8 +37,18 @@ fn transaction() -> Call {
             ),
         ],
         writes: vec![
-            WriteIntent { target: WriteTarget::From(field()), remove: true, edits: Vec::new() },
-            WriteIntent { target: WriteTarget::Key("b".into()), remove: false, edits },
+            WriteIntent {
+                target: WriteTarget::From(field()),
+                remove: true,
+                edits: Vec::new(),
+                set_as_of: None,
+            },
+            WriteIntent {
+                target: WriteTarget::Key("b".into()),
+                remove: false,
+                edits,
+                set_as_of: None,
+            },
         ],
         ..Default::default()
     };

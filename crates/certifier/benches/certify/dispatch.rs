@@ -67,6 +67,7 @@ impl Dispatchers {
             target: WriteTarget::Key(entity.clone()),
             remove: false,
             edits: vec![(name.into(), edit)],
+            set_as_of: None,
         };
         let writes = vec![
             write(&old, "holder", Edit::Remove),
@@ -100,8 +101,11 @@ impl Dispatchers {
             stamp: Some(Stamp { extent, ..Stamp::default() }),
             ..IdempotencyKey::new(id, sequence - 4)
         };
-        let pre_read =
-            self.use_conditions.then(|| PreRead { position, inputs: vec![None], overtaken: None });
+        let pre_read = self.use_conditions.then(|| PreRead {
+            position,
+            inputs: vec![None.into()],
+            overtaken: None,
+        });
         let correlation_id = CorrelationId(self.rng.random());
         Proposal {
             caller: ReplyTo { gateway: 1, correlation_id, turn_claim: None },

@@ -15,7 +15,7 @@ use std::hash::BuildHasher;
 use std::hint::black_box;
 
 use foldhash::fast::RandomState;
-use meridian_model::{Changes, Conflict, Field, Position, ValueRef, codec, cost};
+use meridian_model::{Changes, Conflict, Field, Position, Precedence, ValueRef, codec, cost};
 use meridian_protocol::dependencies::Dependency;
 use meridian_protocol::flat::{FlatWrite, Rows};
 
@@ -68,6 +68,7 @@ pub(crate) struct FoundWrite<'a> {
     pub attribute: Option<&'a str>,
     pub position: Position,
     pub value: Option<ValueRef<'a>>,
+    pub precedence: Precedence,
 }
 
 impl FoundWrite<'_> {
@@ -259,7 +260,7 @@ impl RecentWrites {
         entity: Entity<'_>,
         name: Option<&[u8]>,
         after: Position,
-    ) -> Option<(Position, Option<&[u8]>)> {
+    ) -> Option<(Position, Precedence, Option<&[u8]>)> {
         let mut number = self.field_heads[self.field_chain(entity, name)];
         loop {
             let FieldLink { write, back, offset } = *self.fields.get(number)?;
@@ -269,7 +270,13 @@ impl RecentWrites {
             let rest = (offset != REMOVAL).then(|| &write.changes[offset as usize..]);
             let change = rest.map(|it| Changes::split(it).next().expect("a change starts there"));
             if change.map(|it| it.name) == name {
-                return Some((link.position, change.map(|it| it.value)));
+                // An attribute that is removed with its entity keeps no mark.
+                let precedence = change.map(|_| Precedence::split(write.changes).0);
+                return Some((
+                    link.position,
+                    precedence.unwrap_or_default(),
+                    change.map(|it| it.value),
+                ));
             }
         }
     }
@@ -318,19 +325,19 @@ impl<'a> Search<'a, '_> {
         let Self { index, entity, after, .. } = *self;
         let removal = index.last_write(entity, None, after);
         // The write that removes an entity may go on to set attributes.
-        let after = removal.map_or(after, |(position, _)| position.previous());
+        let after = removal.map_or(after, |(position, ..)| position.previous());
         let mut names = Rows::from_slice(names);
         names.sort_unstable();
         names.dedup();
         for name in names {
             let last = index.last_write(entity, Some(name.as_bytes()), after).or(removal);
-            let Some((position, encoded)) = last else { continue };
+            let Some((position, precedence, encoded)) = last else { continue };
             let mut value = None;
             if let Some(encoded) = encoded {
                 self.budget.scan_write(encoded.len())?;
                 value = codec::decode(encoded).expect("changes are well formed");
             }
-            self.found(name, position, value)?;
+            self.found(name, (position, precedence), value)?;
         }
         Ok(())
     }
@@ -342,11 +349,12 @@ impl<'a> Search<'a, '_> {
             for (name, value) in Changes::unpack(write.changes) {
                 self.budget.scan_attribute()?;
                 if names.insert(name) {
-                    self.found(name, position, value)?;
+                    self.found(name, (position, Precedence::split(write.changes).0), value)?;
                 }
             }
             if write.removed {
-                (self.report)(FoundWrite { attribute: None, position, value: None });
+                let precedence = Precedence::Unmarked;
+                (self.report)(FoundWrite { attribute: None, position, value: None, precedence });
                 break;
             }
         }
@@ -356,11 +364,11 @@ impl<'a> Search<'a, '_> {
     fn found(
         &mut self,
         name: &'a str,
-        position: Position,
+        (position, precedence): (Position, Precedence),
         value: Option<ValueRef<'a>>,
     ) -> Result<(), BudgetExceeded> {
         self.budget.copy(self.entity.key.len() + cost::attribute(name, value))?;
-        (self.report)(FoundWrite { attribute: Some(name), position, value });
+        (self.report)(FoundWrite { attribute: Some(name), position, value, precedence });
         Ok(())
     }
 }

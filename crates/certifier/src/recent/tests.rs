@@ -60,7 +60,9 @@ fn replayed<'a>(
         }
     }
     let last = last.into_iter();
-    last.map(|(attribute, (position, value))| FoundWrite { attribute, position, value }).collect()
+    let precedence = Precedence::Unmarked;
+    last.map(|(attribute, (position, value))| FoundWrite { attribute, position, value, precedence })
+        .collect()
 }
 
 /// Some are prefixes of others, and some are not ASCII.

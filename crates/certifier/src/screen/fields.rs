@@ -5,7 +5,7 @@
 
 use std::ops::Range;
 
-use meridian_model::{Changes, Position, RawChange};
+use meridian_model::{Changes, Position, Precedence, RawChange};
 
 use super::writes::{Number, PlainWrites};
 
@@ -109,24 +109,24 @@ impl FieldIndex {
         count(after)..count(through.max(after))
     }
 
-    /// The last write to an attribute within a [span](Self::span).
-    pub(super) fn last_write<'a>(
+    /// The writes to an attribute within a [span](Self::span), newest first.
+    pub(super) fn writes_to<'a>(
         &self,
         all: &'a PlainWrites,
         name: &[u8],
         span: &Range<usize>,
-    ) -> Option<(Position, RawChange<'a>)> {
-        let (bucket, tag) = self.locate(all, name)?;
-        let entries = &self.buckets[bucket];
+    ) -> impl Iterator<Item = (Position, Precedence, RawChange<'a>)> {
+        let located = self.locate(all, name).map(|(bucket, tag)| (&self.buckets[bucket][..], tag));
+        let (entries, tag) = located.unwrap_or_default();
         let count = |end| entries.partition_point(|entry| (entry.write as usize) < end);
-        entries[count(span.start)..count(span.end)].iter().rev().find_map(|entry| {
+        entries[count(span.start)..count(span.end)].iter().rev().filter_map(move |entry| {
             #[cfg(test)]
             super::tests::count_step();
             let [low, middle, high] = (entry.tag == tag).then_some(entry.offset)?;
             let (position, write) = all.get(self.writes[entry.write as usize]);
             let rest = &write.changes[u32::from_le_bytes([low, middle, high, 0]) as usize..];
             let change = Changes::split(rest).next().expect("an entry is the start of a change");
-            (change.name == name).then_some((position, change))
+            (change.name == name).then(|| (position, Precedence::split(write.changes).0, change))
         })
     }
 

@@ -1,5 +1,5 @@
 //! A stripe's conflict index. Given a probe, it finds the last plain write to each attribute
-//! between two positions.
+//! between two positions. For a transaction's inputs, it also finds those that may have beaten it.
 //!
 //! Probes are charged to their own transaction's budget, and only for writes to their entities
 //! between their positions. **So a probe with no such write finds nothing and costs nothing**, and
@@ -15,7 +15,10 @@ mod writes;
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use meridian_model::{Changes, FoldNumber, Key, Name, Position, Selection, ValueRef, codec, cost};
+use meridian_model::{
+    Changes, FoldNumber, Key, Marked, Name, Position, Precedence, Selection, ValueRef, codec, cost,
+};
+use meridian_protocol::planted::Bug;
 use meridian_protocol::{ConflictProbe, LastWrite, ProbeResults};
 
 use self::fields::FieldIndex;
@@ -129,33 +132,50 @@ fn search(
 ) -> Result<Vec<LastWrite>, BudgetExceeded> {
     let span = index.span(all.last_through(probe.after), all.last_through(probe.before.previous()));
     let mut found = Vec::new();
-    let mut add =
-        |name: &str, position, value: Option<ValueRef<'_>>, budget: &mut TransactionBudget| {
-            budget.copy(probe.entity.len() + cost::attribute(name, value))?;
-            let (attribute, value) = (name.into(), value.map(ValueRef::to_owned));
-            found.push(LastWrite { attribute, position, value });
-            Ok(())
-        };
+    let mut add = |name: &str,
+                   (position, mark): (Position, Precedence),
+                   value: Option<ValueRef<'_>>,
+                   budget: &mut TransactionBudget| {
+        budget.copy(probe.entity.len() + cost::attribute(name, value))?;
+        let value = Marked { value: value.map(ValueRef::to_owned), mark };
+        found.push(LastWrite { attribute: name.into(), position, value });
+        Ok(())
+    };
     match &probe.attributes {
         _ if span.is_empty() => {}
         Selection::All => {
             let mut names = BTreeSet::new();
             for (position, write) in index.writes(span).rev().map(|number| all.get(number)) {
                 budget.scan_write(write.changes.len())?;
+                let precedence = Precedence::split(write.changes).0;
                 for (name, value) in Changes::unpack(write.changes) {
                     budget.scan_attribute()?;
                     if names.insert(name) {
-                        add(name, position, value, budget)?;
+                        add(name, (position, precedence), value, budget)?;
                     }
                 }
             }
         }
         Selection::Only(names) => {
-            for name in BTreeSet::from_iter(names.iter().map(Name::as_str)) {
-                if let Some((position, change)) = index.last_write(all, name.as_bytes(), &span) {
+            let mut names = BTreeSet::from_iter(names.iter().map(Name::as_str));
+            let is_for_inputs =
+                names.remove(ConflictProbe::FOR_INPUTS) && !Bug::ListOnlyLastWrite.is_planted();
+            for name in names {
+                // A transaction may have come between any two writes, and then the later ones met its
+                // mark instead. So every write is listed unless a later one has a mark that is no less.
+                let mut greatest = None;
+                for (position, precedence, change) in index.writes_to(all, name.as_bytes(), &span) {
+                    if precedence.may_lose() && precedence.mark() <= greatest {
+                        budget.scan_attribute()?;
+                        continue;
+                    }
                     budget.scan_write(change.value.len())?;
                     let value = codec::decode(change.value).expect("changes are well formed");
-                    add(name, position, value, budget)?;
+                    add(name, (position, precedence), value, budget)?;
+                    if !is_for_inputs || !precedence.may_lose() {
+                        break;
+                    }
+                    greatest = precedence.mark();
                 }
             }
         }

@@ -38,7 +38,7 @@ fn replayed(list: &[(Position, Key, Changes)], probe: &ConflictProbe) -> ProbeRe
         let is_new = found.iter().all(|it| it.attribute != name);
         let bytes = probe.entity.len() + 96 + name.len() + value.map_or(0, ValueRef::size);
         let (attribute, value) = (name.into(), value.map(ValueRef::to_owned));
-        found.extend(is_new.then_some(LastWrite { attribute, position, value }));
+        found.extend(is_new.then_some(LastWrite { attribute, position, value: value.into() }));
         [0, if is_new { bytes } else { 0 }]
     };
     if let Selection::Only(names) = &probe.attributes {

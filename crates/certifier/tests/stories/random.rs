@@ -13,12 +13,20 @@ struct Dice {
     sent: Vec<Proposal>,
     /// Draw only what the first release could log.
     is_first_release: bool,
+    /// Draw marks, and so few keys that an attribute has several writes between a read and its commit.
+    has_marks: bool,
 }
 
 impl Dice {
     fn new(seed: u64) -> Self {
         let rng = Pcg64Mcg::seed_from_u64(seed);
-        Self { rng, end: Position::ZERO, sent: Vec::new(), is_first_release: false }
+        Self {
+            rng,
+            end: Position::ZERO,
+            sent: Vec::new(),
+            is_first_release: false,
+            has_marks: false,
+        }
     }
 
     fn below(&mut self, bound: u64) -> u64 {
@@ -31,7 +39,7 @@ impl Dice {
     }
 
     fn key(&mut self) -> Key {
-        let number = self.below(24);
+        let number = self.below(if self.has_marks { 2 } else { 24 });
         format!("{}/{number}", ["e", "é", &"long".repeat(40)][number as usize % 3]).into()
     }
 
@@ -68,6 +76,7 @@ impl Dice {
     fn position(&mut self) -> Position {
         match self.below(100) {
             0 => self.end + self.below(30),
+            10..80 if self.has_marks => Position(self.end.0.saturating_sub(self.below(40))),
             1..10 => Position(self.end.0.saturating_sub(self.below(400))),
             _ => Position(self.end.0.saturating_sub(self.below(4))),
         }
@@ -97,6 +106,14 @@ impl Dice {
         })
     }
 
+    fn mark(&mut self) -> Option<Mark> {
+        self.has_marks.then(|| Mark::new(self.below(8))).flatten()
+    }
+
+    fn as_of(&mut self) -> Option<AsOf> {
+        self.mark().map(|mark| AsOf { mark, is_time: false })
+    }
+
     fn intent(&mut self) -> WriteIntent {
         let has_key = self.below(8) > 0;
         let edit = |it: &mut Self| match it.below(if has_key { 10 } else { 8 }) {
@@ -110,7 +127,7 @@ impl Dice {
         let target =
             if has_key { WriteTarget::Key(self.key()) } else { WriteTarget::From(self.field()) };
         let edits = self.list(3, |it| (it.name(), edit(it)));
-        WriteIntent { target, remove: self.below(8) == 0, edits }
+        WriteIntent { target, remove: self.below(8) == 0, edits, set_as_of: self.as_of() }
     }
 
     fn transaction(&mut self) -> Transaction {
@@ -144,7 +161,8 @@ impl Dice {
             value: it.found(),
         };
         let overtaken = (self.below(6) == 0).then(|| self.list(1, conflict));
-        let inputs = (0..inputs).map(|_| self.found()).collect();
+        let inputs =
+            (0..inputs).map(|_| Marked { value: self.found(), mark: self.mark() }).collect();
         PreRead { position: self.position(), inputs, overtaken }
     }
 
@@ -221,6 +239,41 @@ fn verdicts_are_those_of_a_slow_and_obvious_certifier() {
         }
     }
     assert!(kinds.len() == 10 && kinds.values().all(|count| *count > 50), "{kinds:?}");
+}
+
+#[test]
+fn conditions_and_copies_see_the_write_that_won() {
+    let (mut committed, mut without_values) = (0, 0);
+    for seed in 0..30 {
+        let mut dice = Dice { has_marks: true, ..Dice::new(seed) };
+        let (mut harness, mut twin) = (StoryHarness::new(), Twin::default());
+        for _ in 0..1_500 {
+            harness.layout.time = harness.layout.time + Duration::from_millis(dice.below(50));
+            dice.end = harness.layout.through;
+            if dice.below(4) > 0 {
+                let (name, value) = (["status", "größe"][dice.below(2) as usize], dice.found());
+                let changes = Changes::from_iter([(name, value.as_ref().map(Value::as_ref))]);
+                let write = Write {
+                    entity: dice.key(),
+                    removed: false,
+                    changes: changes.with_as_of(dice.as_of()),
+                };
+                twin.writes.push((dice.end.next(), write.clone()));
+                harness.fold(Some(write), Vec::new());
+                continue;
+            }
+            let proposals = dice.list(4, |it| it.proposal(4 << 20));
+            let fold = (harness.window.horizon_for(&harness.layout).position, harness.layout.time);
+            for (verdict, proposal) in
+                harness.fold(None, proposals.clone()).into_iter().zip(proposals)
+            {
+                assert_eq!(verdict, twin.certify(proposal, verdict.position, fold), "seed {seed}");
+                committed += usize::from(verdict.result.as_ref().is_ok_and(Outcome::is_committed));
+                without_values += usize::from(verdict.result.is_ok_and(|it| it.omits_values()));
+            }
+        }
+    }
+    assert!(committed > 500 && without_values > 500, "{committed} and {without_values}");
 }
 
 /// The hash was taken from the certifier that decoded each proposal into owned values.

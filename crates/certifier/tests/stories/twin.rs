@@ -45,8 +45,14 @@ impl Twin {
                 }
                 Err(Stop::Expired | Stop::Spent(_)) => Ok(Outcome::Expired { position }),
                 Err(Stop::Declined(reason)) => Ok(Outcome::declined(position, reason)),
-                Err(Stop::Rejected(conflicts, truncated)) => {
-                    Ok(Outcome::Rejected { position, conflicts, truncated, values_omitted: false })
+                Err(Stop::Rejected(mut conflicts, truncated)) => {
+                    let values_omitted = conflicts.iter().any(|conflict| {
+                        let nth =
+                            self.writes.binary_search_by_key(&conflict.overtaken_at, |it| it.0);
+                        nth.is_ok_and(|nth| self.writes[nth].1.changes.as_of().is_some())
+                    });
+                    conflicts.iter_mut().filter(|_| values_omitted).for_each(|it| it.value = None);
+                    Ok(Outcome::Rejected { position, conflicts, truncated, values_omitted })
                 }
             },
         };
@@ -90,12 +96,23 @@ impl Twin {
             conflicts.extend(self.overtaken(read, &mut spending)?);
         }
         let mut stored = BTreeMap::new();
-        for (field, value) in inputs.iter().zip(pre_read.inputs) {
+        for (field, Marked { mut value, mut mark }) in inputs.iter().zip(pre_read.inputs) {
             let attributes = Selection::only([field.attribute.clone()]);
             let read =
                 Read { entity: field.entity.clone(), attributes, position: pre_read.position };
-            let later = self.overtaken(&read, &mut spending)?.pop();
-            stored.insert(FieldRef::to_owned(*field), later.map_or(value, |it| it.value));
+            self.overtaken(&read, &mut spending)?;
+            let since = self.writes.partition_point(|(at, _)| *at <= read.position);
+            for (_, write) in self.writes[since..].iter().filter(|it| it.1.entity == read.entity) {
+                let has_lost = write.changes.as_of().is_some_and(|it| Some(it.mark) < mark);
+                if let Some(new) = write.get(field.attribute).filter(|_| !has_lost) {
+                    let is_named = write.changes.get(field.attribute).is_some();
+                    (value, mark) = (
+                        new.map(ValueRef::to_owned),
+                        write.changes.precedence().mark().filter(|_| is_named),
+                    );
+                }
+            }
+            stored.insert(FieldRef::to_owned(*field), value);
         }
         let conflicts = Conflict::latest(conflicts);
         if !conflicts.is_empty() {
@@ -164,6 +181,7 @@ struct Draft {
     stored: BTreeMap<Field, Option<Value>>,
     /// Whether each entity was removed, and what it was given since.
     written: BTreeMap<Key, (bool, BTreeMap<Name, Option<Value>>)>,
+    marks: BTreeMap<Key, Mark>,
     intents: usize,
     steps: usize,
     bytes: usize,
@@ -193,7 +211,12 @@ impl Draft {
         let cost = self.bytes + self.steps * cost::ATTRIBUTE_OVERHEAD;
         let writes = self.written.into_iter().map(|(entity, (removed, values))| {
             let changes = values.iter().map(|(name, it)| (name, it.as_ref().map(Value::as_ref)));
-            Write { entity, removed, changes: changes.collect() }
+            let mark = self.marks.get(&entity).filter(|_| !values.is_empty()).copied();
+            Write {
+                entity,
+                removed,
+                changes: Changes::from_iter(changes).with_precedence(Precedence::overriding(mark)),
+            }
         });
         if cost > budget { Err(Stop::Spent(cost)) } else { Ok(writes.collect()) }
     }
@@ -266,6 +289,7 @@ impl Draft {
     }
 
     fn write(&mut self, entity: &Key, intent: &WriteIntent) -> Result<(), Stop> {
+        self.marks.extend(intent.set_as_of.map(|as_of| (entity.clone(), as_of.mark)));
         let written = self.written.entry(entity.clone()).or_default();
         if intent.remove {
             *written = (true, BTreeMap::new());

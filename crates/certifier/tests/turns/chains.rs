@@ -21,8 +21,11 @@ impl TurnsHarness {
         let transaction = Transaction { conditions: vec![assumed], ..set_slot(HOT) };
         let wait_queue = WaitQueueId::of(&slot(HOT));
         let claim = TurnClaim { wait_queue, turn: TurnUse::None, timeout_ms: 1_000 };
-        let seen =
-            PreRead { position: self.head, inputs: vec![Some(stored.into())], overtaken: None };
+        let seen = PreRead {
+            position: self.head,
+            inputs: vec![Some(stored.into()).into()],
+            overtaken: None,
+        };
         self.propose(caller, transaction, Some(claim), Some(seen));
     }
 
@@ -98,7 +101,7 @@ fn the_values_of_a_caller_who_never_asked_for_a_chain_are_not_shown_if_it_fails(
     let (claim, position) = (regions.enter(2), regions.head);
     let reads = vec![Read { entity: HOT.into(), attributes: Selection::only(["slot"]), position }];
     let conditions = vec![Condition::Test(slot(HOT), Test::Absent)];
-    let seen = PreRead { position, inputs: vec![Some("slot/2".into())], overtaken: None };
+    let seen = PreRead { position, inputs: vec![Some("slot/2".into()).into()], overtaken: None };
     regions.propose(2, Transaction { reads, conditions, ..set_slot(HOT) }, claim, Some(seen));
     assert_eq!(regions.released(), [1]);
     regions.wait(700);

@@ -327,7 +327,7 @@ fn edit(text: &str, operand: impl FnOnce(&Clause) -> Parsed<Edit>) -> Parsed<Wri
     let clause = assignment(text, "ENTITY.ATTRIBUTE=...")?;
     let Field { entity, attribute } = split_field(clause.field_name()?)?;
     let (target, edits) = (target(&entity)?, vec![(attribute, operand(&clause)?)]);
-    Ok(WriteIntent { target, remove: false, edits })
+    Ok(WriteIntent { target, remove: false, edits, set_as_of: None })
 }
 
 pub(super) fn set(text: &str) -> Parsed<WriteIntent> {
@@ -355,7 +355,12 @@ pub(super) fn remove(text: &str) -> Parsed<WriteIntent> {
             "note: {text} is taken as an entity's key; to remove an attribute, use --set {text}=null"
         ));
     }
-    Ok(WriteIntent { target: target(&one_name(text)?)?, remove: true, edits: Vec::new() })
+    Ok(WriteIntent {
+        target: target(&one_name(text)?)?,
+        remove: true,
+        edits: Vec::new(),
+        set_as_of: None,
+    })
 }
 
 #[cfg(test)]

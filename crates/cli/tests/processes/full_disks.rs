@@ -322,7 +322,12 @@ async fn dawdle_through_writes(fault: Option<&str>) {
     let subscriber = Client::new(Config::new([&west.0]).timeout(TIMEOUT));
     let page_after = async |after| {
         let ask = async || {
-            let call = Call::Events { filter: Default::default(), after: Some(after), limit: 1 };
+            let call = Call::Events {
+                filter: Default::default(),
+                after: Some(after),
+                limit: 1,
+                options: Default::default(),
+            };
             match subscriber.send(&mut subscriber.prepare(call)).await.map(|it| it.reply) {
                 Ok(Reply::Events { entries, through, .. }) => Some((entries.len(), through)),
                 Err(error) if error.code.is_refusal() => None,

@@ -2,7 +2,9 @@
 
 use std::ops::Range;
 
-use meridian_model::{Conflict, Field, Position, SearchRecheck, ValueRef, limits};
+use meridian_model::{
+    Conflict, Field, Mark, Marked, Position, Removal, SearchRecheck, ValueRef, limits,
+};
 use smallvec::SmallVec;
 
 use super::cursor::Cursor;
@@ -26,7 +28,7 @@ pub struct FlatTransaction<'a> {
     /// The attribute of each input.
     pub(crate) input_names: Rows<&'a str>,
     /// See [`PreRead::inputs`](crate::records::PreRead::inputs).
-    pub input_values: Rows<Option<ValueRef<'a>>>,
+    pub input_values: Rows<Marked<ValueRef<'a>>>,
     /// What the ranges in the other rows refer to.
     texts: Rows<&'a str>,
     edits: Rows<(&'a str, FlatEdit<'a>)>,
@@ -112,6 +114,7 @@ pub enum FlatTest<'a> {
 pub struct FlatIntent<'a> {
     pub target: FlatTarget<'a>,
     pub remove: bool,
+    pub set_as_of: Option<Mark>,
     edits: Range<usize>,
 }
 
@@ -279,7 +282,8 @@ impl<'a> FlatTransaction<'a> {
             1 => FlatTarget::From(self.parse_input(bytes)?),
             _ => return None,
         };
-        let (remove, first) = (bytes.flag()?, self.edits.len());
+        let (remove, set_as_of) = bytes.decode::<Removal>()?.into_parts();
+        let (set_as_of, first) = (set_as_of.map(|it| it.mark), self.edits.len());
         for _ in 0..bytes.length()? {
             let attribute = bytes.text()?;
             let edit = match bytes.variant()? {
@@ -297,7 +301,7 @@ impl<'a> FlatTransaction<'a> {
             }
             self.edits.push((attribute, edit));
         }
-        self.intents.push(FlatIntent { target, remove, edits: first..self.edits.len() });
+        self.intents.push(FlatIntent { target, remove, set_as_of, edits: first..self.edits.len() });
         Some(())
     }
 }

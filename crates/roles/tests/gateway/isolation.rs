@@ -39,7 +39,12 @@ fn idle_watch(health: Option<RegionHealth>) -> Option<Code> {
     let mut gateway = TestGateway::new(cluster(3, 3, 1));
     gateway.hear_hub(progress(1, 7), metadata(Some(1)));
     gateway.timeout = Duration::from_secs(1);
-    gateway.call(Call::Events { filter: Default::default(), after: Some(Position(7)), limit: 1 });
+    gateway.call(Call::Events {
+        filter: Default::default(),
+        after: Some(Position(7)),
+        limit: 1,
+        options: Default::default(),
+    });
     loop {
         gateway.tick();
         if let Some((_, error)) = gateway.ended().pop() {
@@ -67,7 +72,12 @@ fn an_idle_watch_in_a_region_that_is_cut_off_is_refused_in_time_to_try_another()
     let mut gateway = TestGateway::new(cluster(3, 3, 1));
     let health = RegionHealth::CutOff;
     gateway.hear_hub(progress(1, 7), RegionMetadata { health, ..metadata(Some(1)) });
-    gateway.call(Call::Events { filter: Default::default(), after: Some(Position(7)), limit: 1 });
+    gateway.call(Call::Events {
+        filter: Default::default(),
+        after: Some(Position(7)),
+        limit: 1,
+        options: Default::default(),
+    });
     gateway.tick();
     assert_eq!(gateway.ended().pop().map(|(_, error)| error), Some(Some(Code::Unavailable)));
 }

@@ -11,6 +11,7 @@ mod hedges;
 mod isolation;
 mod layers;
 mod linger;
+mod marks;
 mod memory;
 mod overload;
 mod pauses;

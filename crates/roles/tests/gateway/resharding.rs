@@ -121,7 +121,7 @@ fn events_that_the_new_stream_lacks_come_from_the_old_one() {
         [(Ok(kept), (1, None)), (Err(gone.clone()), (2, Some(Code::TooOld)))]
     {
         let (filter, after) = (KeyFilter::default(), Some(Position(5)));
-        switch.gateway.call(Call::Events { filter, after, limit: 10 });
+        switch.gateway.call(Call::Events { filter, after, limit: 10, options: Default::default() });
         for (shard, answer) in [("stream/1", Err(gone.clone())), ("stream/0", old_answer)] {
             let asked = switch.asked_of(shard);
             switch.gateway.answer(&asked, 30, answer);

@@ -18,7 +18,7 @@ fn pinned_calls() -> [(Call, QueryAnswer); 3] {
     let search = Search { text: "fish".into(), ..Search::default() };
     [
         (
-            Call::Events { filter: filter(), after: Some(AT), limit },
+            Call::Events { filter: filter(), after: Some(AT), limit, options: Default::default() },
             QueryAnswer::Events { entries: Vec::new(), through: Position(7) },
         ),
         (
@@ -181,7 +181,12 @@ fn costly_searches_that_wait_for_a_silent_copy_take_turns_with_another_tokens_qu
 fn a_subscriber_that_has_only_ever_waited_at_the_head_is_made_known() {
     let mut gateway = TestGateway::new(cluster(3, 3, 1));
     gateway.hear_hub(progress(1, 7), metadata(Some(1)));
-    gateway.call(Call::Events { filter: Default::default(), after: Some(Position(7)), limit: 1 });
+    gateway.call(Call::Events {
+        filter: Default::default(),
+        after: Some(Position(7)),
+        limit: 1,
+        options: Default::default(),
+    });
     assert!(!gateway.tick().queries.is_empty(), "no stream has heard of it");
 }
 
@@ -205,7 +210,12 @@ fn it_is_made_known_again_for_as_long_as_it_waits_and_no_longer() {
     let mut gateway = TestGateway::new(cluster(3, 3, 1));
     gateway.timeout = Duration::from_secs(9);
     gateway.hear_hub(progress(1, 7), metadata(Some(1)));
-    gateway.call(Call::Events { filter: Default::default(), after: Some(Position(7)), limit: 1 });
+    gateway.call(Call::Events {
+        filter: Default::default(),
+        after: Some(Position(7)),
+        limit: 1,
+        options: Default::default(),
+    });
     for _ in 0..5 {
         assert_eq!(told(&mut gateway, 7, 2_000), [(0, 7), (1, 7), (2, 7)].into());
     }
@@ -219,7 +229,7 @@ fn the_regions_that_a_subscriber_could_fail_over_to_hear_of_it_though_another_ha
     let page = || Ok(QueryAnswer::Events { entries: Vec::new(), through: Position(29) });
     for (after, answer) in [(5, Err(GONE)), (25, page()), (22, page()), (27, page())] {
         let (filter, after) = (KeyFilter::default(), Some(Position(after)));
-        gateway.call(Call::Events { filter, after, limit: 1 });
+        gateway.call(Call::Events { filter, after, limit: 1, options: Default::default() });
         let asked = gateway.tick().queries.remove(0);
         gateway.answer(&asked, 30, answer);
     }
@@ -305,7 +315,12 @@ fn a_snapshot_that_the_stream_may_have_dropped_hides_no_subscriber() {
     let mut gateway = TestGateway::new(cluster(1, 1, 1));
     page_through(&mut gateway, true);
     let after = Position(30);
-    gateway.call(Call::Events { filter: Default::default(), after: Some(after), limit: 1 });
+    gateway.call(Call::Events {
+        filter: Default::default(),
+        after: Some(after),
+        limit: 1,
+        options: Default::default(),
+    });
     let announced = (0..20).find_map(|_| {
         Some(told(&mut gateway, after.0, 100)).filter(|told| told.contains(&(0, AT.0)))
     });

@@ -11,7 +11,7 @@ use super::harness::*;
 
 fn watch(entity: &str, after: u64) -> Call {
     let filter = KeyFilter { entity: Some(entity.into()), ..KeyFilter::default() };
-    Call::Events { filter, after: Some(Position(after)), limit: 10 }
+    Call::Events { filter, after: Some(Position(after)), limit: 10, options: Default::default() }
 }
 
 /// Its log ends at 7, where `slot/0` to `slot/999` are watched.
@@ -101,7 +101,12 @@ fn a_watch_of_several_shards_is_told_only_of_what_all_have_reached() {
     let mut gateway = watched(2);
     gateway.timeout = Duration::from_millis(300);
     let filter = KeyFilter { prefix: "truck/".into(), ..KeyFilter::default() };
-    gateway.call(Call::Events { filter, after: Some(Position(7)), limit: 10 });
+    gateway.call(Call::Events {
+        filter,
+        after: Some(Position(7)),
+        limit: 10,
+        options: Default::default(),
+    });
     let [first, second] = &grow(&mut gateway, 20)[..] else { panic!("not two queries") };
     gateway.answer(first, 20, changed(&[], 20));
     gateway.answer(second, 20, changed(&["shipment/1"], 12));

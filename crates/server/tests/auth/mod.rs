@@ -420,7 +420,12 @@ async fn a_query_that_outwaits_its_token_is_not_answered() {
 #[tokio::test]
 async fn a_holder_leaves_half_of_a_large_gateways_calls_to_the_others() {
     let mut gateway = Secured::with(100, 1 << 30, Handle::current()).await;
-    let call = Call::Events { filter: KeyFilter::default(), after: None, limit: 1 };
+    let call = Call::Events {
+        filter: KeyFilter::default(),
+        after: None,
+        limit: 1,
+        options: Default::default(),
+    };
     let (watch, mut sent) = (CallRequest { call, bookmark: None, timeout: LONG }, Vec::new());
     (1..=1_000).for_each(|tag| frames::put_request(tag, &watch, LONG, &mut sent).unwrap());
     let [greedy, modest] = ["greedy", "modest"].map(|it| gateway.token(it, Quota::default()));

@@ -9,7 +9,7 @@ use std::path::Path;
 use std::sync::Arc;
 
 use meridian_model::codec::Trailing;
-use meridian_model::{LogTime, codec};
+use meridian_model::{LogTime, Mark, codec};
 use meridian_protocol::records::Watermark;
 use meridian_storage::volume::{FileSystem, Volume};
 use serde::{Deserialize, Serialize};
@@ -111,7 +111,10 @@ pub(super) struct ArchiveManifest {
 impl ArchiveManifest {
     fn with_checksum(&mut self) {
         self.checksum = 0;
-        self.checksum = crc32c::crc32c(&codec::encode(self));
+        // The binary encoding leaves these out.
+        let marks = self.objects.iter().filter_map(|object| object.greatest_mark);
+        let append = |sum, mark: Mark| crc32c::crc32c_append(sum, &mark.get().to_le_bytes());
+        self.checksum = marks.fold(crc32c::crc32c(&codec::encode(self)), append);
     }
 
     fn parse(json: &[u8]) -> Result<Self> {

@@ -6,7 +6,7 @@ use std::ops::Range;
 use std::sync::{Arc, LazyLock};
 
 use bytes::Bytes;
-use meridian_model::{Date, Position, ValueRef, Write};
+use meridian_model::{Changes, Date, Mark, Position, Precedence, ValueRef, Write};
 use parquet::basic::{Compression, Encoding, ZstdLevel};
 use parquet::column::reader::ColumnReaderImpl;
 use parquet::data_type::{BoolType, ByteArray, ByteArrayType, DataType, DoubleType, Int64Type};
@@ -16,11 +16,12 @@ use parquet::file::properties::{EnabledStatistics, WriterProperties};
 use parquet::file::serialized_reader::SerializedPageReader;
 use parquet::file::writer::SerializedFileWriter;
 use parquet::schema::parser::parse_message_type;
-use parquet::schema::types::{ColumnDescPtr, SchemaDescriptor};
+use parquet::schema::types::{ColumnDescPtr, SchemaDescriptor, Type};
 use serde::{Deserialize, Serialize};
 
 /// A row is one write to one entity. In `changes`, a null value removes its attribute; any other
-/// has exactly one field set. Objects of version 6 end with `changes`.
+/// has exactly one field set. A row has at most one of `as_of` and `set_as_of`.
+/// Objects of version 6 end with `changes`, and those of version 7 with `id`.
 const MESSAGE: &str = "
     message write {
         required binary entity (STRING);
@@ -44,16 +45,19 @@ const MESSAGE: &str = "
             required binary client (STRING);
             required int64 sequence (INTEGER(64,false));
         }
+        optional int64 as_of;
+        optional int64 set_as_of;
     }";
 
 static SCHEMA: LazyLock<SchemaDescriptor> = LazyLock::new(|| {
     SchemaDescriptor::new(parse_message_type(MESSAGE).expect("the schema parses").into())
 });
 
-/// The leaves of the write itself, and then those of its [`Provenance`].
+/// The leaves of the write itself, then those of its [`Provenance`], and then those of its mark.
 pub(super) const WRITE_COLUMNS: usize = 9;
 pub(super) const PROVENANCE_COLUMNS: usize = 4;
-pub(super) const COLUMNS: usize = WRITE_COLUMNS + PROVENANCE_COLUMNS;
+pub(super) const MARK_COLUMNS: usize = 2;
+pub(super) const COLUMNS: usize = WRITE_COLUMNS + PROVENANCE_COLUMNS + MARK_COLUMNS;
 
 /// The schema's leaves, in order.
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -71,6 +75,8 @@ pub(super) enum Leaf {
     Origin,
     Client,
     Sequence,
+    AsOf,
+    SetAsOf,
 }
 
 impl Leaf {
@@ -106,15 +112,18 @@ pub(super) const PRESENT: i16 = 3;
 
 pub(super) type FileWriter = SerializedFileWriter<Vec<u8>>;
 
-/// Its settings are for the columns that [`super::pages`] leaves to the library.
-pub(super) fn file_writer() -> Result<FileWriter> {
+/// Its settings are for the columns that [`super::pages`] leaves to the library. Without
+/// `has_mark_columns`, its schema is that of version 7.
+pub(super) fn file_writer(has_mark_columns: bool) -> Result<FileWriter> {
     let mut properties = WriterProperties::builder()
         .set_statistics_enabled(EnabledStatistics::None)
         .set_offset_index_disabled(true)
         .set_dictionary_enabled(false)
         .set_encoding(Encoding::PLAIN)
         .set_column_encoding(Leaf::Entity.column().path().clone(), Encoding::DELTA_BYTE_ARRAY);
-    for leaf in [Leaf::Position, Leaf::Integer, Leaf::Time, Leaf::Sequence] {
+    for leaf in
+        [Leaf::Position, Leaf::Integer, Leaf::Time, Leaf::Sequence, Leaf::AsOf, Leaf::SetAsOf]
+    {
         let path = leaf.column().path().clone();
         properties = properties.set_column_encoding(path, Encoding::DELTA_BINARY_PACKED);
     }
@@ -129,7 +138,10 @@ pub(super) fn file_writer() -> Result<FileWriter> {
         sorted.push(SortingColumn { column_idx, descending: false, nulls_first: false });
     }
     let properties = properties.set_sorting_columns(Some(sorted));
-    FileWriter::new(Vec::new(), SCHEMA.root_schema_ptr(), properties.build().into())
+    let (root, left_out) = (SCHEMA.root_schema(), if has_mark_columns { 0 } else { MARK_COLUMNS });
+    let fields = root.get_fields()[..root.get_fields().len() - left_out].to_vec();
+    let schema = Type::group_type_builder(root.name()).with_fields(fields).build()?;
+    FileWriter::new(Vec::new(), schema.into(), properties.build().into())
 }
 
 /// One row group as it is stored: the bytes of each column, or none if its object lacks that.
@@ -166,12 +178,14 @@ pub(super) struct ArchiveRow<'a> {
     pub(super) provenance: Option<Provenance<'a>>,
     pub(super) entity: &'a str,
     pub(super) removed: bool,
+    pub(super) precedence: Precedence,
     pub(super) changes: &'a [(&'a str, Option<ValueRef<'a>>)],
 }
 
 impl ArchiveRow<'_> {
     pub(super) fn to_write(self) -> Write {
-        let changes = self.changes.iter().copied().collect();
+        let changes =
+            Changes::from_iter(self.changes.iter().copied()).with_precedence(self.precedence);
         Write { entity: self.entity.into(), removed: self.removed, changes }
     }
 }
@@ -215,6 +229,7 @@ impl ColumnChunks {
         let attributes = self.read::<ByteArrayType>(Leaf::Attribute, rows.clone())?;
         let values = self.values(rows.clone())?;
         let provenances = self.provenances(rows.clone())?;
+        let mut precedences = self.precedences(rows.clone())?.into_iter();
 
         let mut names = attributes.values.iter().map(ByteArray::as_utf8);
         let mut values = values.in_order()?.into_iter().zip(&attributes.definition);
@@ -228,7 +243,15 @@ impl ColumnChunks {
             }
             let (position, entity) = (Position(position.cast_unsigned()), entities[row].as_utf8()?);
             let provenance = provenances.next().flatten();
-            visit(ArchiveRow { position, provenance, entity, removed, changes: &changes });
+            let precedence = precedences.next().unwrap_or_default();
+            visit(ArchiveRow {
+                position,
+                provenance,
+                entity,
+                removed,
+                precedence,
+                changes: &changes,
+            });
         }
         Ok(())
     }
@@ -253,6 +276,16 @@ impl ColumnChunks {
             clients: self.read::<ByteArrayType>(Leaf::Client, rows.clone())?,
             sequences: self.read::<Int64Type>(Leaf::Sequence, rows)?,
         })
+    }
+
+    /// One element for each row, or none if the object lacks those columns.
+    fn precedences(&self, rows: Range<usize>) -> Result<Vec<Precedence>> {
+        let rows = if self.columns[Leaf::AsOf as usize].is_empty() { 0..0 } else { rows };
+        let as_of = self.read::<Int64Type>(Leaf::AsOf, rows.clone())?;
+        let set_as_of = self.read::<Int64Type>(Leaf::SetAsOf, rows)?;
+        let mark = |number: Option<&i64>| Mark::new(number?.cast_unsigned());
+        let precedence = |(as_of, set_as_of)| Precedence::from_fields(mark(as_of), mark(set_as_of));
+        Ok(as_of.by_row().zip(set_as_of.by_row()).map(precedence).collect())
     }
 
     fn read<T: DataType>(&self, leaf: Leaf, rows: Range<usize>) -> Result<DecodedColumn<T::T>> {

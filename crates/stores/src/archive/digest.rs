@@ -7,8 +7,8 @@
 
 use std::collections::BTreeMap;
 
-use meridian_model::Key;
 use meridian_model::query::{Digest, DigestFloors};
+use meridian_model::{Key, Mark};
 use xxhash_rust::xxh3::xxh3_64;
 
 use super::columns::ArchiveRow;
@@ -18,6 +18,8 @@ use crate::{AnswerResult, digest};
 
 /// A cell's memory in a B-tree whose nodes are about half full.
 const CELL_BYTES: usize = 2 * size_of::<(u64, CellHash)>();
+/// The same for what a cell that has a mark takes besides.
+const MARK_BYTES: usize = 2 * size_of::<(u64, (Mark, u64))>();
 
 /// An entity, and the hash of an attribute's name. The range that includes hash 0 sums the writes.
 type AttributeBound = (Key, u64);
@@ -80,6 +82,8 @@ enum CellHash {
 struct EntitySums {
     /// The hash of each attribute that is present or lately removed, by the hash of its name.
     cells: BTreeMap<u64, CellHash>,
+    /// For those that have marks: the mark, and the [hash](digest::marked_value) that a loser leaves alone.
+    marks: BTreeMap<u64, (Mark, u64)>,
     /// The hash of the whole entity's last removal, if that counts.
     removal: u64,
     changes: u64,
@@ -100,7 +104,7 @@ impl EntityRange for AttributeRange {
     }
 
     fn add(&mut self, row: ArchiveRow<'_>) {
-        let ArchiveRow { position, entity, removed, changes, .. } = row;
+        let ArchiveRow { position, entity, removed, precedence, changes, .. } = row;
         let least = if self.first.0 == entity { self.first.1 } else { 0 };
         let end = self.end.as_ref().filter(|end| end.0 == entity).map(|end| end.1);
         let sums = self.sums.entry(entity.into()).or_insert_with(|| {
@@ -118,15 +122,25 @@ impl EntityRange for AttributeRange {
                 sums.changes = sums.changes.wrapping_add(write);
             }
         }
-        self.bytes -= CELL_BYTES * sums.cells.len();
+        self.bytes -= sums.cell_bytes();
         if removed {
-            sums.cells.clear();
+            (sums.cells, sums.marks) = Default::default();
         }
         for &(name, value) in changes {
             let hash = xxh3_64(name.as_bytes());
             if hash < least || end.is_some_and(|end| end <= hash) {
                 continue;
             }
+            if let Some(mark) = precedence.mark() {
+                let written = (mark, digest::marked_value(entity, name, value, mark));
+                let stored = sums.marks.entry(hash).or_insert(written);
+                if precedence.replaces(Some(stored.0)) {
+                    *stored = written;
+                }
+                sums.cells.insert(hash, CellHash::Present(digest::marked_cell(stored.1, position)));
+                continue;
+            }
+            sums.marks.remove(&hash);
             let tombstone = || CellHash::Removed(digest::tombstone(entity, Some(name), position));
             let present = |it| CellHash::Present(digest::cell(entity, name, it, position));
             match value.map(present).or_else(|| counts_removals.then(tombstone)) {
@@ -134,7 +148,7 @@ impl EntityRange for AttributeRange {
                 None => sums.cells.remove(&hash),
             };
         }
-        self.bytes += CELL_BYTES * sums.cells.len();
+        self.bytes += sums.cell_bytes();
         self.narrow();
     }
 }
@@ -148,20 +162,24 @@ impl AttributeRange {
     fn narrow(&mut self) {
         while self.bytes > self.memory && self.sums.len() > 1 {
             let (last, sums) = self.sums.pop_last().expect("it has several");
-            self.bytes -= EntitySums::weight(&last) + CELL_BYTES * sums.cells.len();
+            self.bytes -= EntitySums::weight(&last) + sums.cell_bytes();
             self.end = Some((last, 0));
         }
         while self.bytes > self.memory
             && let Some(mut only) = self.sums.first_entry().filter(|it| it.get().cells.len() > 1)
         {
             let (name, _) = only.get_mut().cells.pop_last().expect("it has several");
-            self.bytes -= CELL_BYTES;
+            self.bytes -= CELL_BYTES + only.get_mut().marks.remove(&name).map_or(0, |_| MARK_BYTES);
             self.end = Some((only.key().clone(), name));
         }
     }
 }
 
 impl EntitySums {
+    fn cell_bytes(&self) -> usize {
+        CELL_BYTES * self.cells.len() + MARK_BYTES * self.marks.len()
+    }
+
     /// The memory of an entry with no cells.
     fn weight(entity: &str) -> usize {
         2 * size_of::<(Key, Self)>() + entity.len()

@@ -20,6 +20,7 @@
 pub mod backup;
 mod blob_store;
 mod catalog;
+mod cells;
 mod columns;
 mod compaction;
 mod date_index;
@@ -76,6 +77,7 @@ use snapshot::ArchiveSnapshot;
 use transfer::{ArchiveExport, ArchiveRestore, ChunkBody};
 use write_buffer::{NewWrite, SpareSegments, WriteBuffer};
 
+use crate::answers::ScanBuilder;
 use crate::{
     AnswerResult, Checkpoint, Chunk, Dataset, Medium, QueryMeter, ReplayedHistory, Result,
     SaveUrgency, ScrubThrottle, Store, StoreError, StoreSpec, assert_follows, lock,
@@ -544,8 +546,10 @@ impl Store for Archive {
             }
             Query::History { entity, after, limit } => snapshot.history(entity, *after, *limit),
             Query::Get(entities) => snapshot.get(entities),
-            Query::Scan { filter, after, after_attribute, limit } => {
-                scan::scan(&snapshot, filter, (after.as_ref(), after_attribute.as_ref()), *limit)
+            Query::Scan { filter, after, after_attribute, limit }
+            | Query::ScanWithMarks { filter, after, after_attribute, limit } => {
+                let page = ScanBuilder::new(snapshot.meter, *limit, query.lists_marks());
+                scan::scan(&snapshot, filter, (after.as_ref(), after_attribute.as_ref()), page)
             }
             Query::Digest { floors, .. } => {
                 let memory = self.spec.tuning.save_bytes;

@@ -9,12 +9,12 @@ use std::ops::Range;
 
 use bytes::Bytes;
 use meridian_model::codec::Trailing;
-use meridian_model::{Key, LogTime, Position};
+use meridian_model::{Key, LogTime, Mark, Position};
 use meridian_protocol::records::Watermark;
-use serde::{Deserialize, Serialize};
+use serde::{Deserialize, Deserializer, Serialize, Serializer};
 
 use super::blob_store::{BlobStore, damaged};
-use super::columns::{ArchiveRow, ColumnChunks, PROVENANCE_COLUMNS, WRITE_COLUMNS};
+use super::columns::{ArchiveRow, ColumnChunks, MARK_COLUMNS, PROVENANCE_COLUMNS, WRITE_COLUMNS};
 use super::file::{FileRef, PartChecksum};
 use super::postings::GroupNumber;
 use crate::{MemoryDisk, Result};
@@ -47,6 +47,24 @@ pub(super) struct ObjectMeta {
     pub(super) writes: WritesChecksum,
     /// The watermark and log time of the save that made it.
     pub(super) saved: (Watermark, LogTime),
+    /// Among its writes. It tells a get when no older write can have beaten what it has found.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    #[serde(serialize_with = "write_only_to_json", deserialize_with = "read_only_from_json")]
+    pub(super) greatest_mark: Option<Mark>,
+}
+
+/// The binary encoding must keep the bytes of version 7, so a checkpoint's recipient finds the
+/// greatest mark for itself.
+fn write_only_to_json<S: Serializer>(mark: &Option<Mark>, to: S) -> Result<S::Ok, S::Error> {
+    if to.is_human_readable() { mark.serialize(to) } else { to.serialize_unit() }
+}
+
+fn read_only_from_json<'de, D: Deserializer<'de>>(from: D) -> Result<Option<Mark>, D::Error> {
+    if from.is_human_readable() {
+        Option::deserialize(from)
+    } else {
+        <()>::deserialize(from).map(|()| None)
+    }
 }
 
 /// A row group's entry in its object's directory.
@@ -62,13 +80,17 @@ pub(super) struct RowGroupMeta {
     /// Zeros if the object lacks these columns. The [`Directory`] has them apart.
     #[serde(skip)]
     pub(super) provenance_lengths: [u32; PROVENANCE_COLUMNS],
+    #[serde(skip)]
+    pub(super) mark_lengths: [u32; MARK_COLUMNS],
 }
 
-pub(super) type Directory = (Vec<RowGroupMeta>, Trailing<Vec<[u32; PROVENANCE_COLUMNS]>>);
+pub(super) type Directory = (Vec<RowGroupMeta>, Trailing<LaterLengths>);
+type LaterLengths = (Vec<[u32; PROVENANCE_COLUMNS]>, Trailing<Vec<[u32; MARK_COLUMNS]>>);
 
 impl RowGroupMeta {
     fn column_lengths(&self) -> impl Iterator<Item = usize> {
-        self.lengths.into_iter().chain(self.provenance_lengths).map(|length| length as usize)
+        let later = self.provenance_lengths.into_iter().chain(self.mark_lengths);
+        self.lengths.into_iter().chain(later).map(|length| length as usize)
     }
 
     pub(super) fn stored_bytes(&self) -> usize {
@@ -102,9 +124,12 @@ impl ObjectMeta {
     pub(super) fn directory(&self, blobs: &dyn BlobStore) -> Result<Vec<RowGroupMeta>> {
         let (mut groups, Trailing(lengths)): Directory =
             self.file.unseal(blobs, self.directory.clone(), self.directory_hash)?;
-        for (group, lengths) in groups.iter_mut().zip(lengths.unwrap_or_default()) {
-            group.provenance_lengths = lengths;
-        }
+        let (provenances, Trailing(marks)) = lengths.unwrap_or_default();
+        groups.iter_mut().zip(provenances).for_each(|(group, it)| group.provenance_lengths = it);
+        groups
+            .iter_mut()
+            .zip(marks.unwrap_or_default())
+            .for_each(|(group, it)| group.mark_lengths = it);
         Ok(groups)
     }
 

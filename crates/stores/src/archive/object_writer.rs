@@ -2,13 +2,13 @@
 
 use bytes::Bytes;
 use meridian_model::codec::Trailing;
-use meridian_model::{Position, codec};
+use meridian_model::{Position, Precedence, codec};
 use parquet::file::properties::DEFAULT_CREATED_BY;
 use zstd::bulk::Compressor;
 
 use super::blob_store::{BlobStore, Upload};
 use super::catalog::ArchiveSizes;
-use super::columns::{self, FileWriter, WRITE_COLUMNS};
+use super::columns::{self, COLUMNS, FileWriter, PROVENANCE_COLUMNS, WRITE_COLUMNS};
 use super::file::PartChecksum;
 use super::names::{AttributeBits, AttributeMask};
 use super::object::{ObjectMeta, RowGroupMeta};
@@ -19,6 +19,8 @@ use super::{FORMAT, pages};
 use crate::{MemoryDisk, Result};
 
 const ENCODES: &str = "any write can be encoded in memory";
+/// The first version whose objects all have columns for marks.
+const VERSION_WITH_MARKS: u8 = 8;
 
 pub(super) struct ObjectWriter<'a> {
     writes: &'a WriteBuffer,
@@ -40,23 +42,29 @@ impl<'a> ObjectWriter<'a> {
         ArchiveSizes { group_bytes, .. }: ArchiveSizes,
     ) -> Result<Option<Self>> {
         let Some((first_position, last_position)) = writes.positions() else { return Ok(None) };
+        let marks = writes.packed().map(|write| Precedence::split(write.changes()).0.mark());
+        let (greatest_mark, version) = (marks.max().flatten(), FORMAT.version());
+        // A mark may arrive just before this node hears that the edition which has them is written.
+        let has_mark_columns = version >= VERSION_WITH_MARKS || greatest_mark.is_some();
         // Another version of the library may encode the same writes as other bytes.
-        let source = codec::fingerprint(&(
-            writes.fingerprint(),
-            FORMAT.version(),
-            group_bytes,
-            DEFAULT_CREATED_BY,
-        ));
+        let source =
+            codec::fingerprint(&(writes.fingerprint(), version, group_bytes, DEFAULT_CREATED_BY));
         let groups = first..first;
-        let mut object =
-            ObjectMeta { first_position, last_position, groups, source, ..ObjectMeta::default() };
+        let mut object = ObjectMeta {
+            first_position,
+            last_position,
+            groups,
+            source,
+            greatest_mark,
+            ..ObjectMeta::default()
+        };
         object.file.path = blobs.unused_path(object.path());
         Ok(Some(Self {
             writes,
             group_bytes,
             upload: blobs.upload(&object.file.path)?,
             object,
-            file: columns::file_writer().expect(ENCODES),
+            file: columns::file_writer(has_mark_columns).expect(ENCODES),
             compressor: pages::compressor(),
             groups: Vec::new(),
             postings: Vec::new(),
@@ -94,7 +102,11 @@ impl<'a> ObjectWriter<'a> {
             rows.clear();
         }
         let Self { mut object, mut upload, mut file, groups, postings, .. } = self;
-        let lengths = Trailing(Some(Vec::from_iter(groups.iter().map(|it| it.provenance_lengths))));
+        let provenances = Vec::from_iter(groups.iter().map(|it| it.provenance_lengths));
+        let has_mark_columns = file.schema_descr().num_columns() == COLUMNS;
+        let marks =
+            has_mark_columns.then(|| Vec::from_iter(groups.iter().map(|it| it.mark_lengths)));
+        let lengths = Trailing(Some((provenances, Trailing(marks))));
         let (start, directory) =
             (file.bytes_written() as u64, codec::seal(FORMAT, &(&groups, lengths)));
         file.write_all(&directory).expect(ENCODES);
@@ -118,7 +130,8 @@ impl<'a> ObjectWriter<'a> {
         // Before the first row group, this also holds the file's magic number.
         let written = self.file.inner_mut();
         let positions = rows.iter().map(|write| write.position());
-        let length_of = |nth| metadata.column(nth).compressed_size() as u32;
+        let length_of =
+            |nth: usize| metadata.columns().get(nth).map_or(0, |it| it.compressed_size() as u32);
         self.groups.push(RowGroupMeta {
             first_entity: rows[0].key(),
             least_position: positions.clone().min().unwrap_or(Position::ZERO),
@@ -127,6 +140,9 @@ impl<'a> ObjectWriter<'a> {
             offset: offset as u64,
             lengths: std::array::from_fn(length_of),
             provenance_lengths: std::array::from_fn(|nth| length_of(WRITE_COLUMNS + nth)),
+            mark_lengths: std::array::from_fn(|nth| {
+                length_of(WRITE_COLUMNS + PROVENANCE_COLUMNS + nth)
+            }),
             checksum: crc32c::crc32c(&written[written.len() - length..]),
         });
         self.object.rows += rows.len() as u64;

@@ -3,14 +3,16 @@
 use std::num::Wrapping;
 
 use bytes::Bytes;
-use meridian_model::{Changes, ValueRef, codec};
+use meridian_model::{Changes, Precedence, ValueRef, codec};
 use parquet::data_type::{BoolType, ByteArray, ByteArrayType, DataType, DoubleType, Int64Type};
 use parquet::errors::Result;
 use parquet::file::metadata::RowGroupMetaDataPtr;
 use xxhash_rust::xxh3::xxh3_64;
 use zstd::bulk::Compressor;
 
-use super::columns::{FileWriter, Leaf, NO_CHANGES, NULL_VALUE, OTHER_TYPE, PRESENT, Provenance};
+use super::columns::{
+    COLUMNS, FileWriter, Leaf, NO_CHANGES, NULL_VALUE, OTHER_TYPE, PRESENT, Provenance,
+};
 use super::names::{AttributeBits, AttributeMask};
 use super::object::WritesChecksum;
 use super::pages::{ByteArrays, ChunkWriter, Dictionary, Levels};
@@ -43,6 +45,8 @@ pub(super) struct RowGroupBuilder<'a> {
     origins: Dictionary<'a>,
     clients: ByteArrays,
     sequences: Vec<i64>,
+    /// For each row.
+    precedences: Vec<Precedence>,
 }
 
 /// One entry of a row's `changes` map.
@@ -96,6 +100,8 @@ impl<'a> RowGroupBuilder<'a> {
         let mut touched =
             if write.removed() { AttributeMask::REMOVAL } else { AttributeMask::NOTHING };
         let (changes, first, mut length) = (write.changes(), self.entries.len(), 0);
+        let (precedence, unmarked) = Precedence::split(changes);
+        self.precedences.push(precedence);
         for change @ (attribute, value) in Changes::unpack(changes) {
             length += codec::encoded_len(&change);
             let index = self.attributes.push(attribute);
@@ -121,10 +127,11 @@ impl<'a> RowGroupBuilder<'a> {
         self.touched.push(touched);
         // The checksum is of the changes as they are encoded when read back. That is the shortest
         // encoding, so any of the same length is the same.
-        self.checksum += Wrapping(if length == changes.len() {
+        let is_shortest = length == unmarked.len() && precedence.has_header_of(changes);
+        self.checksum += Wrapping(if is_shortest {
             xxh3_64(write.0)
         } else {
-            let shortest = Changes::from_iter(Changes::unpack(changes));
+            let shortest = Changes::from_iter(Changes::unpack(changes)).with_precedence(precedence);
             xxh3_64(&[&write.0[..write.0.len() - changes.len()], shortest.as_bytes()].concat())
         });
     }
@@ -134,6 +141,7 @@ impl<'a> RowGroupBuilder<'a> {
         file: &mut FileWriter,
         compressor: &mut Compressor<'static>,
     ) -> Result<RowGroupMetaDataPtr> {
+        let has_mark_columns = file.schema_descr().num_columns() == COLUMNS;
         let (rows, flat) = (self.rows.iter().copied(), |levels| Levels::default().then(levels, 1));
         let mut out = ChunkWriter { group: file.next_row_group()?, rows: rows.len(), compressor };
         // The library takes keys as reference-counted slices, so they need one owner.
@@ -160,7 +168,23 @@ impl<'a> RowGroupBuilder<'a> {
         out.indexes(Leaf::Origin, flat(&self.has_time), &self.origins)?;
         out.arrays(Leaf::Client, flat(&self.has_id), &self.clients)?;
         by_library::<Int64Type>(&mut out, &self.sequences, [Some(&self.has_id), None])?;
+        if has_mark_columns {
+            self.marks(&mut out, Leaf::AsOf)?;
+            self.marks(&mut out, Leaf::SetAsOf)?;
+        }
         out.group.close()
+    }
+
+    /// Writes the marks of the writes that may lose, or else of the others.
+    fn marks(&self, out: &mut ChunkWriter<'_>, leaf: Leaf) -> Result<()> {
+        let own = |it: &Precedence| it.mark().filter(|_| it.may_lose() == (leaf == Leaf::AsOf));
+        let marks = self.precedences.iter().map(own);
+        let levels = Vec::from_iter(marks.clone().map(|mark| u8::from(mark.is_some())));
+        let marks = Vec::from_iter(marks.flatten().map(|mark| mark.get().cast_signed()));
+        if marks.is_empty() {
+            return out.nulls(leaf, Levels::default().then(&levels, 1));
+        }
+        by_library::<Int64Type>(out, &marks, [Some(&levels), None])
     }
 
     /// Writes one of the map's columns of numbers or booleans.
@@ -208,7 +232,7 @@ fn by_library<T: DataType>(
 
 #[cfg(test)]
 mod tests {
-    use meridian_model::{Date, Position, Value, Write};
+    use meridian_model::{Date, Mark, Position, Value, Write};
     use rand::{RngExt, SeedableRng};
     use rand_pcg::Pcg64Mcg;
 
@@ -219,7 +243,7 @@ mod tests {
 
     /// The rows as the library reads them, and the checksum that they were written with.
     fn round_trip(writes: &WriteBuffer) -> (WriteBuffer, WritesChecksum) {
-        let (rows, mut file) = (Vec::from_iter(writes.sorted()), file_writer().unwrap());
+        let (rows, mut file) = (Vec::from_iter(writes.sorted()), file_writer(true).unwrap());
         let builder = RowGroupBuilder::of(&rows, &mut AttributeBits::default());
         let checksum = builder.checksum;
         let group = builder.write(&mut file, &mut compressor()).unwrap();
@@ -267,7 +291,13 @@ mod tests {
                     (!rng.random_bool(variety)).then_some(Provenance { time, origin, id });
                 let (entity, removed) =
                     (format!("e{:03}", nth / 2).into(), rng.random_bool(variety));
-                let write = Write { entity, removed, changes: changes(rng, variety, names) };
+                let mark = Mark::new(Mark::MAX >> (nth % 53)).filter(|_| rng.random_bool(variety));
+                let precedence = match mark {
+                    Some(mark) if nth % 3 > 0 => Precedence::Yields(mark),
+                    mark => Precedence::overriding(mark),
+                };
+                let changes = changes(rng, variety, names).with_precedence(precedence);
+                let write = Write { entity, removed, changes };
                 let row = [(Position(nth), provenance, &write)];
                 writes.extend(row.into_iter(), &mut SpareSegments::default());
             }

@@ -6,14 +6,15 @@
 use std::collections::BTreeMap;
 
 use meridian_model::query::KeyFilter;
-use meridian_model::{Key, Name, Position, Value, Write, limits};
+use meridian_model::{Key, Name, Write, limits};
 
 use super::blob_store::BlobStore;
+use super::cells::{self, Cells};
 use super::columns::ArchiveRow;
 use super::object::ObjectMeta;
 use super::read_ahead::ReadAhead;
 use super::snapshot::{ArchiveSnapshot, DECODING_WORK};
-use crate::answers::{ScanBuilder, cell_weight};
+use crate::answers::ScanBuilder;
 use crate::{AnswerResult, ITEM_WORK, LOOKUP_WORK};
 
 /// A little over a page, so that one pass usually fills it.
@@ -61,8 +62,16 @@ pub(super) trait EntityRange {
         for (position, Write { entity, removed, changes }) in unsaved {
             snapshot.meter.spend(ITEM_WORK)?;
             if self.overlaps(&entity) {
+                let precedence = changes.precedence();
                 let (entity, changes) = (&*entity, &Vec::from_iter(changes.iter()));
-                self.add(ArchiveRow { position, provenance: None, entity, removed, changes });
+                self.add(ArchiveRow {
+                    position,
+                    provenance: None,
+                    entity,
+                    removed,
+                    precedence,
+                    changes,
+                });
             }
         }
         Ok(())
@@ -73,7 +82,7 @@ pub(super) fn scan(
     snapshot: &ArchiveSnapshot<'_>,
     filter: &KeyFilter,
     after: (Option<&Key>, Option<&Name>),
-    limit: u32,
+    mut page: ScanBuilder<'_>,
 ) -> AnswerResult {
     let resume = match after {
         (Some(entity), Some(name)) => (entity.clone(), name.clone() + "\0"),
@@ -85,16 +94,13 @@ pub(super) fn scan(
     let past_prefix = || filter.prefix.clone() + &char::MAX.to_string().repeat(limits::KEY_BYTES);
     let past = filter.entity.clone().map_or_else(past_prefix, |only| only + "\0");
     let (mut first, end) = (resume.max((least, Name::default())), (past, Name::default()));
-    let mut page = ScanBuilder::new(snapshot.meter, limit);
     while first < end && !page.is_full() {
         let entities = BTreeMap::new();
         let mut range = CellRange { filter, first, end: end.clone(), entities, bytes: 0 };
         snapshot.catalog.objects.iter().try_for_each(|object| range.replay(snapshot, object))?;
         range.replay_unsaved(snapshot)?;
         for (entity, cells) in &range.entities {
-            for (name, (version, value)) in cells {
-                page.push(entity, (name, *version, Some(value.as_ref())))?;
-            }
+            cells.iter().try_for_each(|(name, cell)| page.push(entity, cell.named(name)))?;
         }
         first = range.end;
     }
@@ -102,9 +108,8 @@ pub(super) fn scan(
 }
 
 type CellBound = (Key, Name);
-type Cells = BTreeMap<Name, (Position, Value)>;
 
-/// The attributes that are present from `first` up to, but not including, `end`.
+/// The attributes that are present or have marks, from `first` up to, but not including, `end`.
 struct CellRange<'a> {
     filter: &'a KeyFilter,
     first: CellBound,
@@ -112,10 +117,6 @@ struct CellRange<'a> {
     /// None is empty.
     entities: BTreeMap<Key, Cells>,
     bytes: usize,
-}
-
-fn weight((name, (version, value)): (&Name, &(Position, Value))) -> usize {
-    cell_weight((name, *version, Some(value.as_ref())))
 }
 
 impl EntityRange for CellRange<'_> {
@@ -131,19 +132,18 @@ impl EntityRange for CellRange<'_> {
         (&*self.first.0..=&*self.end.0).contains(&entity) && self.filter.matches(entity)
     }
 
-    fn add(&mut self, ArchiveRow { position, entity, removed, changes, .. }: ArchiveRow<'_>) {
+    fn add(
+        &mut self,
+        ArchiveRow { position, entity, removed, precedence, changes, .. }: ArchiveRow<'_>,
+    ) {
         let mut cells = self.entities.remove(entity).unwrap_or_default();
         if removed {
-            self.bytes -= std::mem::take(&mut cells).iter().map(weight).sum::<usize>();
+            self.bytes -=
+                std::mem::take(&mut cells).iter().map(|(name, it)| it.weight(name)).sum::<usize>();
         }
         let bounds = (&*self.first.0, &*self.first.1)..(&*self.end.0, &*self.end.1);
-        for &(name, value) in changes.iter().filter(|(name, _)| bounds.contains(&(entity, *name))) {
-            let name = Name::from(name);
-            self.bytes -= cells.remove(&name).map_or(0, |old| weight((&name, &old)));
-            if let Some(cell) = value.map(|value| (position, value.to_owned())) {
-                self.bytes += weight((&name, &cell));
-                cells.insert(name, cell);
-            }
+        for &change in changes.iter().filter(|(name, _)| bounds.contains(&(entity, *name))) {
+            cells::apply_later(&mut cells, (position, precedence), change, &mut self.bytes);
         }
         if !cells.is_empty() {
             self.entities.insert(entity.into(), cells);
@@ -162,7 +162,7 @@ impl CellRange<'_> {
                 return;
             }
             let (name, cell) = last.get_mut().pop_last().expect("no entity is empty");
-            self.bytes -= weight((&name, &cell));
+            self.bytes -= cell.weight(&name);
             self.end = (last.key().clone(), name);
             if last.get().is_empty() {
                 last.remove();

@@ -146,7 +146,7 @@ fn an_outside_reader_of_the_manifest_sees_each_write_once() {
         rows[8].to_string(),
         "{entity: \"shipment/1\", position: 9, removed: false, changes: {\"weight\" -> \
          {as_string: null, as_integer: 8, as_float: null, as_boolean: null, as_bytes: null}}, \
-         time: null, origin: null, id: null}"
+         time: null, origin: null, id: null, as_of: null, set_as_of: null}"
     );
 }
 

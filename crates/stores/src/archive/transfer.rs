@@ -406,7 +406,9 @@ impl ArchiveRestore {
             reached < object.first_position && object.last_position <= object.saved.0.position
         };
         let (names, mut postings) = (&mut self.catalog.names, Vec::<GroupPosting>::new());
+        let mut greatest_mark = None;
         let mut visit = |nth, row: ArchiveRow<'_>| {
+            greatest_mark = greatest_mark.max(row.precedence.mark());
             follows &= positions.contains(&row.position);
             let mut touched =
                 if row.removed { AttributeMask::REMOVAL } else { AttributeMask::NOTHING };
@@ -429,6 +431,7 @@ impl ArchiveRestore {
         if !follows || groups.is_empty() {
             return Err(BadCheckpoint);
         }
+        object.greatest_mark = greatest_mark;
         object.groups.end = object.groups.start.plus(groups.len());
         Ok(postings)
     }

@@ -273,7 +273,7 @@ impl WriteBuffer {
         sort_keys.into_iter().map(write)
     }
 
-    fn packed(&self) -> impl DoubleEndedIterator<Item = BufferedWrite<'_>> {
+    pub(super) fn packed(&self) -> impl DoubleEndedIterator<Item = BufferedWrite<'_>> {
         self.0.iter().flat_map(|segment| segment.writes())
     }
 }

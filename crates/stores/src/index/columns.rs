@@ -2,7 +2,7 @@
 //! change.
 
 use meridian_model::query::Search;
-use meridian_model::{Attributes, Name, ValueRef, Write};
+use meridian_model::{Attributes, Name, Precedence, ValueRef, Write};
 
 use super::rows::ColumnId;
 use crate::Term;
@@ -56,18 +56,26 @@ impl IndexColumns {
         }
     }
 
-    /// Visits each column that `write` changes, with its new value.
+    /// Visits each column that `write` changes, with its new value and the precedence of that.
     pub(super) fn written<'a>(
         &self,
         write: &'a Write,
-        mut visit: impl FnMut(ColumnId, Option<ValueRef<'a>>),
+        mut visit: impl FnMut(ColumnId, Option<ValueRef<'a>>, Precedence),
     ) {
+        let precedence = write.changes.precedence();
         if write.removed {
-            let values = self.names.iter().map(|name| write.changes.get(name).flatten());
-            return (0..).zip(values).for_each(|(column, value)| visit(column, value));
+            // The removal clears every mark, so only what the write then names has one.
+            let changes = self.names.iter().map(|name| write.changes.get(name));
+            return (0..).zip(changes).for_each(|(column, change)| {
+                visit(
+                    column,
+                    change.flatten(),
+                    Precedence::overriding(change.and(precedence.mark())),
+                );
+            });
         }
         for (name, value) in write.changes.iter() {
-            self.named(name).into_iter().for_each(|column| visit(column, value));
+            self.named(name).into_iter().for_each(|column| visit(column, value, precedence));
         }
     }
 

@@ -103,7 +103,9 @@ impl RowLayout {
 /// A row's key is its table, a group and a number within the group.
 #[derive(Clone, Copy)]
 pub(super) enum RowTable {
-    Layout = 1,
+    /// These have keys of their own. See [`super::marks`].
+    Marks,
+    Layout,
     /// By bucket, and then by the first doc id in the row.
     Buckets,
     /// All in one group, by key page.

@@ -99,11 +99,12 @@ impl RowEncoder {
             until.into_iter().for_each(|until| self.engine.put_version(&split.key(), until, &[]));
             row::write_split_image(state.removed_at, split, &mut image);
         } else {
-            let change = |(name, _, value): CellRef<'_>| Changes::from_iter([(name, value)]);
+            let change = |(name, _, value, _): CellRef<'_>| Changes::from_iter([(name, value)]);
             let changes = Vec::from_iter(state.cell_refs().map(change));
             let cells = self.trainer.cells((&self.engine, &self.columns), changes.iter());
-            let cells = state.cell_refs().map(|(_, version, _)| version).zip(cells.iter());
-            row::write_image(since, state.removed_at, cells, &mut image);
+            let cells = state.cells.iter().zip(cells.iter());
+            let cells = Vec::from_iter(cells.map(|(it, whole)| (it.version, it.mark, whole)));
+            row::write_image(since, state.removed_at, cells.into_iter(), &mut image);
         }
         Row { version: since, ..Row::new(&row::key(&entity), &image) }
     }
@@ -112,11 +113,11 @@ impl RowEncoder {
     fn attribute_row(&self, version: EntityVersion) -> Result<Row> {
         let EntityVersion { entity, since, split_at, state } = version;
         let split = split_at.and_then(|at| self.splits.get(&(at, entity)));
-        let (split, (name, version, value)) =
+        let (split, (name, version, value, mark)) =
             split.zip(state.cell_refs().next()).ok_or(DecodeError::Malformed)?;
         let (mut whole, mut image) = (Vec::new(), Vec::new());
         row::put_cell(AttributeRef::Inline(name.as_bytes()), value, &mut whole);
-        row::write_image(since, None, [(version, &whole[..])].into_iter(), &mut image);
+        row::write_image(since, None, [(version, mark, &whole[..])].into_iter(), &mut image);
         Ok(Row { version: since, ..Row::new(&split.attribute_key(name), &image) })
     }
 }

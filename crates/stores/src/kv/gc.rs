@@ -4,18 +4,22 @@
 //! attribute or is an image. That is safe whichever rows the compaction does not see. So an idle
 //! entity shrinks to one cell for each attribute, without ever being read.
 //!
+//! A newer write with an `as_of` may have lost, so it supersedes only cells whose marks are no greater.
+//!
 //! An old tombstone is dropped only where it has nothing left to hide: in an image, or in a
-//! bottommost compaction.
+//! bottommost compaction. So is a write that cannot lose, under a newer one with an `as_of`: it may
+//! hide a greater mark. A removal that has a mark is never dropped for its age.
 //!
 //! Each attribute of a split entity is treated as an entity of its own, until the split has
 //! expired.
 
-use meridian_model::Position;
 use meridian_model::codec::DecodeError;
+use meridian_model::{Mark, Position, Precedence};
+use meridian_protocol::planted::Bug;
 use meridian_storage::engine::{CompactionFilter, CompactionScope, FilterDecision};
 
-use super::merge::ResolvedAttributes;
-use super::row::{self, CellEncoding, EntityRow};
+use super::merge::{ContestedAttributes, ResolvedAttributes};
+use super::row::{self, EntityRow};
 use super::split::{SplitId, VisibleSplits};
 use crate::Horizon;
 
@@ -26,13 +30,15 @@ pub(super) struct VersionGc {
     /// The current key, and what its rows at or before the horizon have covered so far.
     key: Vec<u8>,
     resolved: ResolvedAttributes,
+    /// Each has the greatest mark among those rows.
+    contested: ContestedAttributes<Mark>,
     has_image: bool,
 }
 
 impl VersionGc {
     pub(super) fn new(horizon: Horizon, scope: CompactionScope, splits: VisibleSplits) -> Self {
-        let (key, resolved, has_image) = Default::default();
-        Self { horizon, scope, splits, key, resolved, has_image }
+        let (key, resolved, contested, has_image) = Default::default();
+        Self { horizon, scope, splits, key, resolved, contested, has_image }
     }
 
     fn decide_row(
@@ -56,7 +62,7 @@ impl VersionGc {
         }
         if key != self.key {
             key.clone_into(&mut self.key);
-            (self.resolved, self.has_image) = (ResolvedAttributes::default(), false);
+            (self.resolved, self.contested, self.has_image) = Default::default();
             // A fast path: most rows were imported and never written again. It also keeps columns.
             if position == Position::ZERO {
                 return Ok(FilterDecision::Keep);
@@ -72,12 +78,24 @@ impl VersionGc {
         }
         let is_old = |removal| removal <= self.horizon.removals_after;
         let (mut kept, mut all) = (Vec::with_capacity(16), 0);
+        let hides_nothing = self.has_image || is_bottommost;
         while let Some(cell) = version.next_cell()? {
-            let is_expired = (self.has_image || is_bottommost)
-                && cell.form == CellEncoding::Removal
-                && is_old(cell.version);
-            if self.resolved.insert(cell.attribute) && !is_expired {
-                kept.push((cell.version, cell.whole));
+            let is_beaten =
+                self.contested.get(cell.attribute).is_some_and(|it| cell.mark <= Some(it));
+            let is_needed = if let Precedence::Yields(mark) = version.precedence {
+                let may_win = !is_beaten && !self.resolved.contains(cell.attribute);
+                if may_win {
+                    self.contested.insert(cell.attribute, mark);
+                }
+                may_win
+            } else {
+                let is_expired = cell.is_tombstone() && is_old(cell.version);
+                let is_spare = (hides_nothing && (is_expired || is_beaten))
+                    || (is_beaten && Bug::CompactAwayClearing.is_planted());
+                self.resolved.insert(cell.attribute) && !is_spare
+            };
+            if is_needed {
+                kept.push(cell.for_image());
             }
             all += 1;
         }
@@ -91,8 +109,8 @@ impl VersionGc {
                 if self.has_image {
                     row::write_image(position, version.removed_at, kept.into_iter(), &mut rest);
                 } else {
-                    row::begin_delta(&mut rest);
-                    kept.iter().for_each(|(_, whole)| rest.extend_from_slice(whole));
+                    row::begin_delta(version.precedence, &mut rest);
+                    kept.iter().for_each(|(.., whole)| rest.extend_from_slice(whole));
                 }
                 FilterDecision::Replace(rest)
             }

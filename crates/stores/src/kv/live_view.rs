@@ -2,7 +2,7 @@
 //!
 //! A tombstone is kept for an hour, so an entity that is used as a queue has far more of those than
 //! values. Such an entity is given a *live view*: a second [split](super::split) that starts as a
-//! copy of the attributes that exist, with their versions, and takes every later write too. Whole
+//! copy of the attributes that exist or have marks, with their versions, and takes every later write too. Whole
 //! gets and scans walk the view. Whatever needs tombstones, or names its attributes, reads the
 //! first split, which stays complete.
 //!
@@ -16,7 +16,7 @@ use meridian_storage::engine::prefix_end;
 use super::Kv;
 use super::merge::RowMerger;
 use super::read::EntityIterator;
-use super::row::{self, CellEncoding, RawCell};
+use super::row::{self, RawCell};
 use super::split::{SplitId, Splits};
 use crate::{AnswerResult, QueryMeter};
 
@@ -45,7 +45,7 @@ impl LiveViews {
     }
 
     pub(super) fn count(&mut self, cell: &RawCell<'_>) {
-        if cell.form == CellEncoding::Removal {
+        if cell.is_tombstone() {
             self.removed += 1;
             self.unspent += ROW_WEIGHT + cell.whole.len();
         }
@@ -84,9 +84,9 @@ impl Kv {
                 return Ok(());
             }
             allowance = allowance.saturating_sub(ROW_WEIGHT + walk.merge.bytes());
-            for (version, mut whole) in walk.merge.cells() {
-                let cell = RawCell::take(version, &mut whole)?;
-                if cell.form != CellEncoding::Removal {
+            for (version, mark, mut whole) in walk.merge.cells() {
+                let cell = RawCell::take(version, mark, &mut whole)?;
+                if !cell.is_tombstone() {
                     self.write_attribute([next].into_iter(), at, &cell, &mut image)?;
                     views.copied += 1;
                 }

@@ -1,21 +1,21 @@
 //! Rebuilds an entity from its rows, newest first. A split entity has only an image that points to
 //! its attributes' rows.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 
-use meridian_model::Position;
 use meridian_model::codec::{self, DecodeError};
 use meridian_model::query::CellRef;
+use meridian_model::{Mark, Position};
 use smallvec::SmallVec;
 
 use super::ShortVec;
 use super::columns::{COLUMNS, KvColumns};
-use super::row::{AttributeRef, EntityRow, RawCell};
+use super::row::{AttributeRef, EntityRow, ImageCell, RawCell};
 use super::split::SplitId;
 use crate::ITEM_WORK;
 
-/// The attributes that newer rows have already written.
+/// The attributes for which a newer row has a write that cannot lose, so that older rows do not matter.
 #[derive(Default)]
 pub(super) struct ResolvedAttributes {
     /// A bit for each column.
@@ -24,6 +24,14 @@ pub(super) struct ResolvedAttributes {
 }
 
 impl ResolvedAttributes {
+    #[inline]
+    pub(super) fn contains(&self, attribute: AttributeRef<'_>) -> bool {
+        match attribute {
+            AttributeRef::Column(number) => self.columns & 1 << number != 0,
+            AttributeRef::Inline(name) => self.inline.contains(name),
+        }
+    }
+
     /// Returns whether `attribute` is new.
     #[inline]
     pub(super) fn insert(&mut self, attribute: AttributeRef<'_>) -> bool {
@@ -41,13 +49,64 @@ impl ResolvedAttributes {
     }
 }
 
-/// The newest cell of each attribute, among the rows seen so far.
+/// Something about each attribute for which a newer row has a write that may have lost.
+pub(super) struct ContestedAttributes<T> {
+    /// By number. It stays empty for rows that have no marks.
+    columns: ShortVec<Option<T>>,
+    inline: BTreeMap<Vec<u8>, T>,
+}
+
+impl<T> Default for ContestedAttributes<T> {
+    fn default() -> Self {
+        Self { columns: ShortVec::new(), inline: BTreeMap::new() }
+    }
+}
+
+impl<T: Copy> ContestedAttributes<T> {
+    #[inline]
+    pub(super) fn is_empty(&self) -> bool {
+        self.columns.is_empty() && self.inline.is_empty()
+    }
+
+    #[inline]
+    pub(super) fn get(&self, attribute: AttributeRef<'_>) -> Option<T> {
+        match attribute {
+            AttributeRef::Column(number) => *self.columns.get(usize::from(number))?,
+            AttributeRef::Inline(name) => self.inline.get(name).copied(),
+        }
+    }
+
+    pub(super) fn insert(&mut self, attribute: AttributeRef<'_>, about: T) {
+        match attribute {
+            AttributeRef::Column(number) => {
+                let nth = usize::from(number);
+                self.columns.resize(self.columns.len().max(nth + 1), None);
+                self.columns[nth] = Some(about);
+            }
+            AttributeRef::Inline(name) => _ = self.inline.insert(name.to_vec(), about),
+        }
+    }
+}
+
+/// The cell that gives an attribute its value, among the rows seen so far.
+struct Winner {
+    /// That of the attribute's newest cell, which may have lost.
+    version: Position,
+    mark: Option<Mark>,
+    /// In [`RowMerger::cells`].
+    bytes: Range<usize>,
+}
+
+/// Each attribute's value, version and mark, by the rows seen so far.
 #[derive(Default)]
 pub(super) struct RowMerger {
     resolved: ResolvedAttributes,
-    /// Each cell's version, and its range in `cells`.
-    winners: ShortVec<(Position, Range<usize>)>,
+    /// Each has its index in `winners`.
+    contested: ContestedAttributes<u32>,
+    winners: ShortVec<Winner>,
     cells: SmallVec<[u8; 512]>,
+    /// How many of those bytes are of cells that an older one has since beaten.
+    beaten_bytes: usize,
     /// The cost of the rows so far, for a [`QueryMeter`](crate::QueryMeter).
     pub(super) work: usize,
     pub(super) split: Option<SplitId>,
@@ -63,7 +122,7 @@ impl RowMerger {
     }
 
     pub(super) fn bytes(&self) -> usize {
-        self.cells.len()
+        self.cells.len() - self.beaten_bytes
     }
 
     /// Merges in the next older row, for the attributes that are `wanted`.
@@ -77,7 +136,10 @@ impl RowMerger {
         (self.has_image, self.removed_at, self.split) = (row.is_image(), row.removed_at, row.split);
         self.live_view = row.live_view;
         self.work += ITEM_WORK + value.len();
-        while let Some(RawCell { attribute, version, whole, .. }) = row.next_cell()? {
+        if row.precedence.may_lose() || !self.contested.is_empty() {
+            return self.add_contested(row, wanted);
+        }
+        while let Some(RawCell { attribute, version, mark, whole, .. }) = row.next_cell()? {
             let wins = match attribute {
                 AttributeRef::Column(_) => self.resolved.insert(attribute) && wanted(attribute),
                 // Recording an inline name costs more than testing it, so test first.
@@ -87,16 +149,61 @@ impl RowMerger {
                 }
             };
             if wins {
-                self.winners.push((version, self.cells.len()..self.cells.len() + whole.len()));
-                self.cells.extend_from_slice(whole);
+                let bytes = self.keep(whole);
+                self.winners.push(Winner { version, mark, bytes });
             }
         }
         Ok(())
     }
 
-    /// The cells in their stored form, each with its version.
-    pub(super) fn cells(&self) -> impl ExactSizeIterator<Item = (Position, &[u8])> {
-        self.winners.iter().map(|(version, range)| (*version, &self.cells[range.clone()]))
+    /// The same, where this row or a newer one may have lost. The newest cell with the greatest mark
+    /// wins, as far back as the first that cannot lose.
+    fn add_contested(
+        &mut self,
+        mut row: EntityRow<'_>,
+        wanted: impl Fn(AttributeRef<'_>) -> bool,
+    ) -> Result<(), DecodeError> {
+        while let Some(RawCell { attribute, version, mark, whole, .. }) = row.next_cell()? {
+            self.work += if matches!(attribute, AttributeRef::Inline(_)) { ITEM_WORK } else { 0 };
+            if self.resolved.contains(attribute) {
+                continue;
+            }
+            match self.contested.get(attribute).map(|nth| nth as usize) {
+                Some(nth) if mark <= self.winners[nth].mark => {}
+                Some(nth) => {
+                    let bytes = self.keep(whole);
+                    let winner = &mut self.winners[nth];
+                    self.beaten_bytes += std::mem::replace(&mut winner.bytes, bytes).len();
+                    winner.mark = mark;
+                }
+                None if wanted(attribute) => {
+                    self.contested.insert(attribute, self.winners.len() as u32);
+                    let bytes = self.keep(whole);
+                    self.winners.push(Winner { version, mark, bytes });
+                }
+                None => {
+                    // Recording an inline name costs more than testing it again.
+                    if matches!(attribute, AttributeRef::Column(_)) {
+                        self.resolved.insert(attribute);
+                    }
+                    continue;
+                }
+            }
+            if !row.precedence.may_lose() {
+                self.resolved.insert(attribute);
+            }
+        }
+        Ok(())
+    }
+
+    #[inline]
+    fn keep(&mut self, cell: &[u8]) -> Range<usize> {
+        self.cells.extend_from_slice(cell);
+        self.cells.len() - cell.len()..self.cells.len()
+    }
+
+    pub(super) fn cells(&self) -> impl ExactSizeIterator<Item = ImageCell<'_>> + Clone {
+        self.winners.iter().map(|it| (it.version, it.mark, &self.cells[it.bytes.clone()]))
     }
 
     /// Decodes and visits the cells whose names are `wanted`, in order of name.
@@ -107,20 +214,21 @@ impl RowMerger {
         mut visit: impl FnMut(CellRef<'_>) -> Result<(), E>,
     ) -> Result<(), E> {
         let mut named = ShortVec::new();
-        for (version, range) in &self.winners {
-            let cell = RawCell::take(*version, &mut &self.cells[range.clone()])?;
+        for (version, mark, mut whole) in self.cells() {
+            let cell = RawCell::take(version, mark, &mut whole)?;
             named.extend(Some((columns.name(cell.attribute)?, cell)).filter(|it| wanted(it.0)));
         }
         named.sort_unstable_by(|(one, _), (other, _)| one.bytes().cmp(other.bytes()));
         codec::with_scratch(|buffer| {
             named.iter().try_for_each(|(name, cell)| {
-                visit((name, cell.version, columns.value(cell, buffer)?))
+                visit((name, cell.version, columns.value(cell, buffer)?, cell.mark))
             })
         })
     }
 
     pub(super) fn clear(&mut self) {
         self.resolved = ResolvedAttributes::default();
+        (self.contested, self.beaten_bytes) = Default::default();
         self.live_view = None;
         self.cells.clear();
         self.winners.clear();

@@ -135,11 +135,10 @@ impl Kv {
         view: &QueryView<'_>,
         filter: &KeyFilter,
         (after, after_attribute): (Option<&Key>, Option<&Name>),
-        limit: u32,
+        mut page: ScanBuilder<'_>,
     ) -> AnswerResult {
         let rows = self.rows_for(filter, after, after_attribute.is_some());
-        let (mut walk, mut page) =
-            (EntityIterator::new(rows, view)?, ScanBuilder::new(view.meter, limit));
+        let mut walk = EntityIterator::new(rows, view)?;
         let matches = |key: &[u8]| row::entity_of(key).map_or(true, |it| filter.matches(&it));
         while let Some(key) = walk.next_key(matches)? {
             let entity = row::entity_of(&key)?;

@@ -10,6 +10,9 @@
 //! image   2  removed_at?  (age, cell)*   the same, with each version given by its age
 //! image   3  removed_at?  number         from here on, each attribute has a row of its own
 //! image   4  removed_at?  split  split   the same, with a second split that is a `live_view`
+//! delta   5  mark  cell*                 one write with an `as_of`, which may lose
+//! delta   6  mark  cell*                 one write that always wins, and leaves a mark
+//! image   7  removed_at?  top  (age, lag, cell)*   a cell's mark is `top + 1 - lag`; a lag of 0 means none
 //! cell    4 * column + form  name?  value?
 //! ```
 //!
@@ -17,7 +20,7 @@
 //! copied to another row, without looking up its column.
 
 use meridian_model::codec::{self, DecodeError};
-use meridian_model::{Key, Position, ValueRef};
+use meridian_model::{Key, Mark, Position, Precedence, ValueRef};
 use meridian_storage::engine::KeyBuf;
 use meridian_storage::varint;
 
@@ -34,6 +37,9 @@ const FRESH_IMAGE: u8 = 1;
 const IMAGE: u8 = 2;
 const SPLIT_IMAGE: u8 = 3;
 const VIEWED_IMAGE: u8 = 4;
+const YIELDING_DELTA: u8 = 5;
+const OVERRIDING_DELTA: u8 = 6;
+const MARKED_IMAGE: u8 = 7;
 
 pub(super) fn write_key(entity: &str, into: &mut Vec<u8>) {
     into.clear();
@@ -64,27 +70,41 @@ pub(super) fn entity_of(key: &[u8]) -> Result<Key, DecodeError> {
 }
 
 /// Begins a row to which cells are then appended.
-pub(super) fn begin_delta(into: &mut Vec<u8>) {
+pub(super) fn begin_delta(precedence: Precedence, into: &mut Vec<u8>) {
     into.clear();
-    into.push(DELTA);
+    match precedence {
+        Precedence::Unmarked => into.push(DELTA),
+        Precedence::Yields(mark) => codec::encode_into(&(YIELDING_DELTA, mark), into),
+        Precedence::Overrides(mark) => codec::encode_into(&(OVERRIDING_DELTA, mark), into),
+    }
 }
 
-/// The same, for a write that needs nothing from older rows.
+/// The same, for a write that has no mark and needs nothing from older rows.
 pub(super) fn begin_image(removed_at: Option<Position>, into: &mut Vec<u8>) {
     into.clear();
     codec::encode_into(&(FRESH_IMAGE, removed_at), into);
 }
 
+/// A cell's version and mark, and its stored bytes, which include neither.
+pub(super) type ImageCell<'a> = (Position, Option<Mark>, &'a [u8]);
+
 pub(super) fn write_image<'a>(
     position: Position,
     removed_at: Option<Position>,
-    cells: impl Iterator<Item = (Position, &'a [u8])>,
+    cells: impl Iterator<Item = ImageCell<'a>> + Clone,
     into: &mut Vec<u8>,
 ) {
     into.clear();
-    codec::encode_into(&(IMAGE, removed_at), into);
-    for (version, whole) in cells {
+    let top = cells.clone().filter_map(|(_, mark, _)| mark).max();
+    match top {
+        None => codec::encode_into(&(IMAGE, removed_at), into),
+        Some(top) => codec::encode_into(&(MARKED_IMAGE, removed_at, top), into),
+    }
+    for (version, mark, whole) in cells {
         varint::put(position.distance_from(version), into);
+        if let Some(top) = top {
+            varint::put(mark.map_or(0, |mark| top.get() + 1 - mark.get()), into);
+        }
         into.extend_from_slice(whole);
     }
 }
@@ -162,6 +182,8 @@ pub(super) struct EntityRow<'a> {
     /// Set if this is the image of a split entity, whose attributes have their own rows.
     pub(super) split: Option<SplitId>,
     pub(super) live_view: Option<SplitId>,
+    /// That of a delta's cells. In an image it has the greatest of their marks, and never loses.
+    pub(super) precedence: Precedence,
     kind: u8,
     cells: &'a [u8],
 }
@@ -171,6 +193,7 @@ pub(super) struct EntityRow<'a> {
 pub(super) struct RawCell<'a> {
     pub(super) attribute: AttributeRef<'a>,
     pub(super) version: Position,
+    pub(super) mark: Option<Mark>,
     pub(super) form: CellEncoding,
     pub(super) value: &'a [u8],
     /// The whole cell, as it is stored.
@@ -181,7 +204,12 @@ impl<'a> EntityRow<'a> {
     #[inline]
     pub(super) fn parse(position: Position, value: &'a [u8]) -> Result<Self, DecodeError> {
         let (kind, mut cells) = value.split_first().ok_or(DecodeError::Malformed)?;
-        let removed_at = if *kind == DELTA { None } else { codec::take(&mut cells)? };
+        let removed_at = if is_delta(*kind) { None } else { codec::take(&mut cells)? };
+        let precedence = match *kind {
+            YIELDING_DELTA => Precedence::Yields(codec::take(&mut cells)?),
+            OVERRIDING_DELTA | MARKED_IMAGE => Precedence::Overrides(codec::take(&mut cells)?),
+            _ => Precedence::Unmarked,
+        };
         let (mut split, mut live_view) = (None, None);
         if *kind == SPLIT_IMAGE {
             split =
@@ -190,11 +218,11 @@ impl<'a> EntityRow<'a> {
             let ids: [_; 2] = codec::decode(std::mem::take(&mut cells))?;
             [split, live_view] = ids.map(|(at, number)| Some(SplitId { at, number }));
         }
-        Ok(Self { position, removed_at, split, live_view, kind: *kind, cells })
+        Ok(Self { position, removed_at, split, live_view, precedence, kind: *kind, cells })
     }
 
     pub(super) fn is_image(&self) -> bool {
-        self.kind != DELTA
+        !is_delta(self.kind)
     }
 
     #[inline(always)]
@@ -202,14 +230,40 @@ impl<'a> EntityRow<'a> {
         if self.cells.is_empty() {
             return Ok(None);
         }
-        let age = if self.kind == IMAGE { varint::take(&mut self.cells)? } else { 0 };
-        RawCell::take(Position(self.position.0.saturating_sub(age)), &mut self.cells).map(Some)
+        let has_age = matches!(self.kind, IMAGE | MARKED_IMAGE);
+        let age = if has_age { varint::take(&mut self.cells)? } else { 0 };
+        let mut mark = self.precedence.mark();
+        if self.kind == MARKED_IMAGE {
+            let below_top = varint::take(&mut self.cells)?.checked_sub(1);
+            mark =
+                mark.zip(below_top).and_then(|(top, by)| Mark::new(top.get().saturating_sub(by)));
+        }
+        RawCell::take(Position(self.position.0.saturating_sub(age)), mark, &mut self.cells)
+            .map(Some)
     }
 }
 
+fn is_delta(kind: u8) -> bool {
+    matches!(kind, DELTA | YIELDING_DELTA | OVERRIDING_DELTA)
+}
+
 impl<'a> RawCell<'a> {
+    /// Whether it is a removal that may be forgotten once it is old. One with a mark may not, since a
+    /// write must lose to it however late that comes.
+    pub(super) fn is_tombstone(&self) -> bool {
+        self.form == CellEncoding::Removal && self.mark.is_none()
+    }
+
+    pub(super) fn for_image(&self) -> ImageCell<'a> {
+        (self.version, self.mark, self.whole)
+    }
+
     #[inline(always)]
-    pub(super) fn take(version: Position, rest: &mut &'a [u8]) -> Result<Self, DecodeError> {
+    pub(super) fn take(
+        version: Position,
+        mark: Option<Mark>,
+        rest: &mut &'a [u8],
+    ) -> Result<Self, DecodeError> {
         let start = *rest;
         let head = varint::take(rest)?;
         let attribute = match head / 4 {
@@ -220,6 +274,7 @@ impl<'a> RawCell<'a> {
         let forms = [CellEncoding::Removal, CellEncoding::Plain, CellEncoding::Compressed];
         let form = *forms.get(head as usize % 4).ok_or(DecodeError::Malformed)?;
         let value = if form == CellEncoding::Removal { &[] } else { varint::take_bytes(rest)? };
-        Ok(Self { attribute, version, form, value, whole: &start[..start.len() - rest.len()] })
+        let whole = &start[..start.len() - rest.len()];
+        Ok(Self { attribute, version, mark, form, value, whole })
     }
 }

@@ -186,6 +186,7 @@ impl PgLease {
 pub fn describe_formats(formats: &mut impl FormatRegistry) {
     formats.shape::<crate::StoreHeader>(Format::Postgres, "header");
     formats.shape::<crate::exchange::EntityVersion>(Format::Postgres, "state");
+    formats.shape::<row::OnlyMarks>(Format::Postgres, "state with only marks");
     let tables = codec::fingerprint(include_str!("tables.sql"));
     formats.sample(Format::Postgres, "hash of tables.sql", &tables.to_le_bytes());
     let additions = codec::fingerprint(migration::VERSION_8);

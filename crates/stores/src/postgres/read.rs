@@ -45,7 +45,8 @@ const GET_SPLIT: &str = "SELECT state FROM versions
 
 const SCAN: &str = "SELECT key, name, state FROM versions
     WHERE key >= $1 AND key <= $2 AND (key, name) > ($3, $4) AND bucket >= $5 AND bucket < $6
-    AND since <= $7 AND until > $7 AND coalesce(attributes, unindexed) IS NOT NULL
+    AND since <= $7 AND until > $7
+    AND (coalesce(attributes, unindexed) IS NOT NULL OR ($9 AND get_byte(state, 1) = 0))
     ORDER BY key, name LIMIT $8";
 
 const COUNT: &str = "SELECT count(*) FROM versions
@@ -242,7 +243,7 @@ impl PgQuery<'_> {
 
         (own, filter): (Buckets, &KeyFilter),
         (after, after_attribute): (Option<&Key>, Option<&Name>),
-        limit: u32,
+        (limit, lists_marks): (u32, bool),
     ) -> AnswerResult {
         // No key that starts with the prefix comes after this.
         let last =
@@ -254,7 +255,7 @@ impl PgQuery<'_> {
         let [first, last] = [first, last].map(escape);
         let start = own.start.max(filter.buckets.start).min(own.end) as i16;
         let end = own.end.min(filter.buckets.end) as i16;
-        let mut page = ScanBuilder::new(self.meter, limit);
+        let mut page = ScanBuilder::new(self.meter, limit, lists_marks);
         let key = after.map_or_else(String::new, |key| escape(key));
         let mut cursor = (key, after_attribute.map_or_else(past_all_names, |name| escape(name)));
         let from = cursor.clone().max((first.clone(), String::new()));
@@ -273,7 +274,8 @@ impl PgQuery<'_> {
         while count == max_rows && !page.is_full() {
             let (key, name) = &cursor.clone();
             count = 0;
-            let params: Params<'_> = &[&first, &last, key, name, &start, &end, &at, &max_rows];
+            let params: Params<'_> =
+                &[&first, &last, key, name, &start, &end, &at, &max_rows, &lists_marks];
             for row in self.conn.query(SCAN, params)? {
                 let (row, is_full) = (row?, page.is_full());
                 (count, cursor) = (count + 1, (column(&row, "key")?, column(&row, "name")?));

@@ -123,9 +123,17 @@ impl Store for Postgres {
                 let (found, asked) = ConflictsBuilder::new(meter, reads);
                 Ok(reader.get(&asked, found)?)
             }
-            (Ok(mut reader), Query::Scan { filter, after, after_attribute, limit }) => {
+            (
+                Ok(mut reader),
+                Query::Scan { filter, after, after_attribute, limit }
+                | Query::ScanWithMarks { filter, after, after_attribute, limit },
+            ) => {
                 let after = (after.as_ref(), after_attribute.as_ref());
-                Ok(reader.scan((self.spec.buckets, filter), after, *limit)?)
+                Ok(reader.scan(
+                    (self.spec.buckets, filter),
+                    after,
+                    (*limit, query.lists_marks()),
+                )?)
             }
             (Ok(mut reader), Query::Digest { floors, attributes, .. }) => {
                 let searchable = attributes.as_deref().unwrap_or(&self.spec.attributes);

@@ -79,6 +79,7 @@ fn job_class_of(QueuedQuery { query, budget, .. }: &QueuedQuery) -> JobClass {
             JobClass::Urgent
         }
         Query::Scan { .. }
+        | Query::ScanWithMarks { .. }
         | Query::Search { .. }
         | Query::Select { .. }
         | Query::History { .. }

@@ -86,6 +86,7 @@ impl<'a> EventPage<'a> {
                     origin,
                     id,
                     writes: vec![write],
+                    values: Vec::new(),
                 }),
             }
         }

@@ -20,6 +20,7 @@ macro_rules! contract {
         mod $name {
             super::replay::contract!(@tests $kind:
                 equals_a_store_that_followed,
+                gives_the_same_marks_as_following,
                 goes_on_from_what_it_has_applied,
                 resumes_after_a_failure_at_every_step,
                 takes_over_from_a_restore_that_broke_off,
@@ -140,6 +141,10 @@ pub(crate) fn equals_a_store_that_followed(kind: StoreKind) {
         harness.follow(&*store, 260).unwrap();
         assert_like_a_follower(&mut harness, &*store, 11);
     }
+}
+
+pub(crate) fn gives_the_same_marks_as_following(kind: StoreKind) {
+    super::traffic::with_marks(|| equals_a_store_that_followed(kind));
 }
 
 pub(crate) fn goes_on_from_what_it_has_applied(kind: StoreKind) {

@@ -12,7 +12,7 @@ use rand::RngExt;
 use super::compare::{ModelComparison, oldest};
 use super::disk::StoreDisk;
 use super::harness::{StoreHarness, chunks};
-use super::traffic::{BUCKETS, RandomFeed};
+use super::traffic::{BUCKETS, RandomFeed, with_marks};
 
 macro_rules! contract {
     ($($name:ident: $kind:ident),* $(,)?) => {$(
@@ -20,6 +20,8 @@ macro_rules! contract {
             super::suite::contract!(@tests $kind:
                 answers_at_every_retained_position,
                 an_entity_larger_than_a_page_is_like_any_other,
+                late_writes_lose_through_saves_compactions_and_restarts,
+                marks_outlast_crashes_and_checkpoints,
                 resumes_from_a_real_disk,
                 resumes_after_a_failure_at_every_step,
                 answers_while_it_applies_and_saves,
@@ -56,6 +58,27 @@ pub(crate) fn answers_at_every_retained_position(kind: StoreKind) {
             harness.check(&*store, 1);
         }
     }
+}
+
+pub(crate) fn late_writes_lose_through_saves_compactions_and_restarts(kind: StoreKind) {
+    for seed in 100..106 {
+        with_marks(|| {
+            let mut harness = StoreHarness::new(kind, seed);
+            let disk = if seed % 2 == 0 { StoreDisk::real() } else { StoreDisk::fallible() };
+            for fold in [40, 150, 300, 500] {
+                let store = harness.open(&disk);
+                harness.follow(&*store, fold).unwrap();
+                harness.check(&*store, 17);
+            }
+        });
+    }
+}
+
+pub(crate) fn marks_outlast_crashes_and_checkpoints(kind: StoreKind) {
+    with_marks(|| {
+        resumes_after_a_failure_at_every_step(kind);
+        a_checkpoint_makes_an_equal_copy(kind);
+    });
 }
 
 pub(crate) fn an_entity_larger_than_a_page_is_like_any_other(kind: StoreKind) {

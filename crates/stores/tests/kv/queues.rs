@@ -46,8 +46,12 @@ fn a_whole_read_costs_little_however_many_attributes_have_come_and_gone() {
             // Walking them all would take over 100 million.
             assert!(meter.spent() < 5_000_000, "{query:?} took {}", meter.spent());
         }
-        let name =
-            Cell { attribute: "name".into(), version: Position(1), value: Some("north".into()) };
+        let name = Cell {
+            attribute: "name".into(),
+            version: Position(1),
+            value: Some("north".into()),
+            mark: None,
+        };
         assert_eq!(existing(first_entity(&*store, at, &get_all("yard"))).cells, [name]);
     }
 }

@@ -74,6 +74,33 @@ fn sql_shows_each_entity_whole_whether_or_not_it_is_split() {
 }
 
 #[test]
+fn marks_pass_between_it_and_a_native_copy_and_do_not_show_in_sql() {
+    traffic::with_marks(|| {
+        it_is_seeded_by_a_native_copy_and_seeds_one();
+        sql_shows_each_entity_whole_whether_or_not_it_is_split();
+    });
+}
+
+#[test]
+fn a_row_that_has_only_marked_removals_stays_and_is_hidden_from_sql() {
+    let (mut harness, disk) = (StoreHarness::new(StoreKind::Kv, 36), StoreDisk::real());
+    let store = harness.open(&disk);
+    let key = (0..).map(|nth| format!("gone/{nth}")).find(|it| traffic::BUCKETS.holds(it)).unwrap();
+    for (value, as_of) in [(None, 200), (Some(ValueRef::String("late")), 100)] {
+        let changes = meridian_model::Changes::from_iter([("status", value)]);
+        let changes = changes.with_as_of(meridian_model::AsOf::number(as_of).unwrap());
+        let mut batch = harness.traffic.empty_batch(1);
+        let write = Write { entity: key.as_str().into(), removed: false, changes };
+        batch.entries.push(common::entry(batch.through, vec![write]));
+        harness.model.feed.push(batch);
+        harness.model.feed.extend((0..150).map(|_| harness.traffic.empty_batch(0)));
+        harness.follow(&*store, harness.model.feed.len() as u64).unwrap();
+        assert_eq!(disk.sql(&format!("SELECT count(*) FROM versions WHERE key = '{key}'")), "1");
+        assert_eq!(disk.sql(&format!("SELECT count(*) FROM entities WHERE key = '{key}'")), "0");
+    }
+}
+
+#[test]
 fn an_earlier_boot_can_neither_write_nor_read() {
     let (mut harness, disk) = (StoreHarness::new(StoreKind::Kv, 34), StoreDisk::real());
     let earlier = harness.open(&disk);

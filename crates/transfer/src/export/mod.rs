@@ -93,7 +93,7 @@ async fn scan(
         };
         let whole = entities.len().saturating_sub(partial.into());
         for (nth, (key, state)) in entities.iter().enumerate() {
-            let values = state.cell_refs().filter_map(|(name, _, value)| Some((name, value?)));
+            let values = state.cell_refs().filter_map(|(name, _, value, _)| Some((name, value?)));
             let values =
                 values.map(|(name, value)| Ok((name, census.add(name, value).map(|()| value)?)));
             spool

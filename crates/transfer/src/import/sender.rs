@@ -182,6 +182,7 @@ fn transaction(writes: &[PlainWrite]) -> Call {
             target: WriteTarget::Key(entity.clone()),
             remove: false,
             edits: edits.collect(),
+            set_as_of: None,
         }
     });
     let transaction = Transaction { writes: intents.collect(), ..Transaction::default() };

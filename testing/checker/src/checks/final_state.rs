@@ -214,7 +214,7 @@ pub(crate) fn emit_held(
 ) {
     for closing in closing {
         let (key, state): (&str, StateRef<'_>) = record.read(closing.state);
-        for (name, _, value) in state.cells() {
+        for (name, _, value, _) in state.cells() {
             if let Some(value) = value.filter(|_| setup.exclusive.iter().any(|it| it == name)) {
                 let (name, value, entity) = (name.into(), value.to_owned(), key.into());
                 let head = record.frame(closing.frame).head;

@@ -103,7 +103,7 @@ impl Validity<'_> {
                     && page(*limit)
                     && self.is_past(*at)
             }
-            Call::Events { filter: only, after, limit } => {
+            Call::Events { filter: only, after, limit, .. } => {
                 filter(only) && page(*limit) && *after <= Some(self.known)
             }
             Call::Stamp | Call::Verify { resume: None } => true,
@@ -170,7 +170,7 @@ fn can_be_tested(test: &Test) -> bool {
     }
 }
 
-fn can_be_written(WriteIntent { target, remove, edits }: &WriteIntent) -> bool {
+fn can_be_written(WriteIntent { target, remove, edits, .. }: &WriteIntent) -> bool {
     let named = if let WriteTarget::Key(named) = target { Some(named) } else { None };
     named.is_none_or(|named| key(named))
         && edited(edits.iter().map(|(name, _)| name.as_str()), usize::from(!remove))

@@ -18,7 +18,8 @@ const CHANGE_BYTES: usize = 64;
 pub(crate) const UNSEEN_BYTES: usize = 16 << 10;
 
 pub(crate) fn entity_bytes(key: &str, state: &StateRef<'_>) -> usize {
-    let bytes = |(name, _, value): CellRef<'_>| Some(ATTRIBUTE_BYTES + name.len() + value?.size());
+    let bytes =
+        |(name, _, value, _): CellRef<'_>| Some(ATTRIBUTE_BYTES + name.len() + value?.size());
     key.len() + state.cells().filter_map(bytes).sum::<usize>()
 }
 

@@ -125,7 +125,12 @@ impl RandomRun {
             1 => (WriteTarget::Key(self.key()), Edit::Add(1.into())),
             _ => (WriteTarget::Key(self.key()), self.pick(&edits)),
         };
-        WriteIntent { target, remove: self.rng.random_bool(0.1), edits: vec![(self.name(), edit)] }
+        WriteIntent {
+            target,
+            remove: self.rng.random_bool(0.1),
+            edits: vec![(self.name(), edit)],
+            set_as_of: None,
+        }
     }
 
     fn request(&mut self) -> Call {
@@ -173,11 +178,17 @@ impl RandomRun {
                     limit,
                     at,
                     for_watch: false,
+                    marks: false,
                 }
             }
             2 | 3 if self.observer != Observer::Nobody => {
                 let after = self.rng.random_bool(0.9).then_some(past);
-                Call::Events { filter: self.filter(), after, limit: 999 }
+                Call::Events {
+                    filter: self.filter(),
+                    after,
+                    limit: 999,
+                    options: Default::default(),
+                }
             }
             4..8 => {
                 let equals = self.some(1, |run| ("status".into(), run.value()));

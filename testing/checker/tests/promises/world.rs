@@ -155,6 +155,7 @@ impl CheckerWorld {
             target,
             remove: false,
             edits: vec![(name.into(), edit)],
+            set_as_of: None,
         };
         let attributes = Selection::only(["holder"]);
         let read = seen.map(|position| Read { entity: (&slot).into(), attributes, position });
@@ -209,8 +210,12 @@ impl CheckerWorld {
 
     /// The whole log so far, as one delivery.
     pub(crate) fn watch(&mut self) -> &mut Vec<meridian_model::query::ChangeEvent> {
-        let call =
-            Call::Events { filter: KeyFilter::default(), after: Some(Position(0)), limit: 999 };
+        let call = Call::Events {
+            filter: KeyFilter::default(),
+            after: Some(Position(0)),
+            limit: 999,
+            options: Default::default(),
+        };
         let Reply::Events { entries, .. } = self.send(2, call).reply() else { unreachable!() };
         entries
     }
@@ -315,6 +320,7 @@ pub(crate) fn scan(after: Option<Key>, limit: u32, at: At) -> Call {
         limit,
         at,
         for_watch: false,
+        marks: false,
     }
 }
 

@@ -109,7 +109,12 @@ pub(super) fn watches(rng: &mut EdgeRng) -> Plan {
         let (filter, limit, at) = (filter.clone(), limit as u32, At::Recent);
         match scans {
             true => Call::scan(filter, limit, at),
-            false => Call::Events { filter, after: Some(Position::ZERO), limit },
+            false => Call::Events {
+                filter,
+                after: Some(Position::ZERO),
+                limit,
+                options: Default::default(),
+            },
         }
     });
     Plan { in_flight: rng.pick(&[HEAVY, 512]), ..plan.on(subject).alike() }

@@ -86,7 +86,12 @@ pub(super) fn client_ids(rng: &mut EdgeRng) -> Plan {
             return Call::Write { idempotency_key, entity, changes, ack: Ack::Global };
         }
         let edits = vec![("a".into(), Edit::Remove)];
-        let writes = vec![WriteIntent { target: WriteTarget::Key(entity), remove: false, edits }];
+        let writes = vec![WriteIntent {
+            target: WriteTarget::Key(entity),
+            remove: false,
+            edits,
+            set_as_of: None,
+        }];
         let transaction = Transaction { writes, ..Transaction::default() };
         Call::Transact { idempotency_key, transaction }
     });

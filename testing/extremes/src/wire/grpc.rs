@@ -43,7 +43,12 @@ fn message(method: &str, message: &impl Message) -> (String, Bytes) {
 
 /// A scan, or a call for events, is sent as the watch that begins with it.
 pub(super) fn encode(request: &CallRequest) -> (String, Bytes) {
-    let watch = |filter, start, bookmark| v1::WatchRequest { filter, start, bookmark };
+    let watch = |filter, start, bookmark| v1::WatchRequest {
+        filter,
+        start,
+        bookmark,
+        ..Default::default()
+    };
     match call(request) {
         Call::Write(it) => message("Write", &it),
         Call::Writes(it) => message("Writes", &it),

@@ -149,7 +149,7 @@ fn condition(tested: &Condition) -> Json {
     json
 }
 
-fn intent(WriteIntent { target, remove, edits }: &WriteIntent) -> Json {
+fn intent(WriteIntent { target, remove, edits, .. }: &WriteIntent) -> Json {
     let mut json = match target {
         WriteTarget::Key(key) => json!({"entity": key, "remove": remove}),
         WriteTarget::From(pointer) => json!({"entity": {"from": field(pointer)}, "remove": remove}),

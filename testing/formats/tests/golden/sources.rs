@@ -21,7 +21,9 @@ const EXEMPT: &[&str] = &[
     // These copy the bytes of other types, and their own test holds them to that.
     "meridian_roles::stripe::splice::",
     // The golden files show these, by way of the types that are converted from them.
-    "meridian_model::transaction::StoredTransaction",
+    "meridian_model::as_of::StoredMarked",
+    "meridian_model::query::StoredCell",
+    "meridian_model::transaction::Stored",
     "meridian_replication::dedup::StoredHorizons",
     "meridian_replication::dedup::session::StoredMarks",
     // Tests restore the files that earlier builds wrote.

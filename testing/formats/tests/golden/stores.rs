@@ -10,8 +10,8 @@ use std::sync::atomic::AtomicU64;
 
 use meridian_model::query::{Query, QueryAnswer};
 use meridian_model::{
-    Changes, Date, Entry, FoldNumber, Format, FormatRegistry, Key, LogTime, Position, Region,
-    RequestId, Shard, StoreKind, ValueRef, Write,
+    Changes, Date, Entry, FoldNumber, Format, FormatRegistry, Key, LogTime, Mark, Position,
+    Precedence, Region, RequestId, Shard, StoreKind, ValueRef, Write,
 };
 use meridian_protocol::records::FeedBatch;
 use meridian_stores::{Medium, MemoryDisk, Store, StoreSpec, Tuning};
@@ -114,7 +114,7 @@ fn open(kind: StoreKind, medium: Medium<'_>) -> Arc<dyn Store> {
         .unwrap()
 }
 
-/// An import, and then writes, rewrites and removals, with a save after each fold.
+/// An import, and then writes, rewrites and removals, most of which have marks, with a save after each fold.
 fn fill(store: &dyn Store) -> &dyn Store {
     let dataset: BTreeMap<Key, Changes> =
         (0..ENTITIES).map(|nth| (key(nth), shipment(nth))).collect();
@@ -134,6 +134,13 @@ fn fill(store: &dyn Store) -> &dyn Store {
 fn entry(position: Position) -> Entry {
     let Position(nth) = position;
     let changes = if nth % 5 == 0 { changes() } else { shipment(nth) };
+    let mark = Mark::new(1_800_000_000_000_000 - nth).filter(|_| nth % 4 > 0);
+    let precedence = if nth % 7 < 2 {
+        Precedence::overriding(mark)
+    } else {
+        Precedence::from_fields(mark, None)
+    };
+    let changes = changes.with_precedence(precedence);
     let writes = vec![Write { entity: key(nth * nth % 29), removed: nth % 7 == 0, changes }];
     let id = (nth % 2 == 0).then(|| RequestId { client: "depot-17".into(), sequence: nth });
     Entry { position, origin: Region((nth % 3) as u8), id, writes: writes.into() }

@@ -71,7 +71,15 @@ async fn scan(
     let mut after = None;
     for caller in callers.iter().cycle() {
         let (filter, limit) = (filter.clone(), limits::PAGE);
-        let call = Call::Scan { filter, after, after_attribute: None, limit, at, for_watch: false };
+        let call = Call::Scan {
+            filter,
+            after,
+            after_attribute: None,
+            limit,
+            at,
+            for_watch: false,
+            marks: false,
+        };
         match caller.read_back(call).await? {
             Reply::Scan { mut entities, more: true, partial: false, .. }
                 if !entities.is_empty() =>

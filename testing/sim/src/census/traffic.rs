@@ -163,5 +163,5 @@ fn fields(nth: usize) -> (&'static str, &'static str) {
 
 fn events(buckets: Buckets, after: Option<Position>) -> Call {
     let filter = KeyFilter { buckets, ..KeyFilter::default() };
-    Call::Events { filter, after, limit: EVENTS_PAGE }
+    Call::Events { filter, after, limit: EVENTS_PAGE, options: Default::default() }
 }

@@ -52,7 +52,9 @@ pub(crate) async fn run(sim: &Sim) -> Vec<TaskHandle> {
     sim.world().await_within("every move and repair to end", LENGTH + SETTLING);
     let mut tasks = clients::start(sim, end + LONGEST_FAULT);
     tasks.push(sim.spawn(make_requests(sim.clone())));
-    tasks.extend(rng.chance(0.3).then(|| sim.spawn(upgrades::run(sim.clone()))));
+    let is_outdated = sim.plan.cluster.editions().written < meridian_model::Edition::NEWEST;
+    let upgrades = rng.chance(0.3) || (sim.plan.marks && is_outdated);
+    tasks.extend(upgrades.then(|| sim.spawn(upgrades::run(sim.clone()))));
     let gap = rng.millis(1_000..=6_000);
     while sim.now() < end {
         sim.sleep(rng.up_to(gap)).await;

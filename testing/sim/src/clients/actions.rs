@@ -116,7 +116,16 @@ impl SimClient {
             Action::Scan => {
                 let (filter, at) = (data::filter(&mut self.rng), self.any_snapshot());
                 let limit = self.rng.pick(&[1, 3, 100]);
-                let scan = Call::scan(filter, limit, at);
+                let (after, after_attribute, marks) = (None, None, self.chance_with_marks(0.5));
+                let scan = Call::Scan {
+                    filter,
+                    after,
+                    after_attribute,
+                    limit,
+                    at,
+                    for_watch: false,
+                    marks,
+                };
                 self.page_through(scan, PAGES).await;
             }
             Action::Watch => self.watch().await,
@@ -155,7 +164,8 @@ impl SimClient {
     fn write(&mut self, ack: Ack) -> Call {
         let (idempotency_key, serial) = self.id_or_serial();
         let entity = data::entity(&mut self.rng);
-        Call::Write { idempotency_key, entity, changes: data::changes(&mut self.rng, serial), ack }
+        let changes = data::changes(&mut self.rng, serial);
+        Call::Write { idempotency_key, entity, changes: self.mostly_with_as_of(changes), ack }
     }
 
     fn burst(&mut self) {
@@ -170,6 +180,7 @@ impl SimClient {
         let (serial, ack) = (self.serial(), self.rng.pick(&[Ack::Global, Ack::Regional]));
         let entity = data::entity(&mut self.rng);
         let changes = data::changes(&mut self.rng, Some(serial));
+        let changes = self.mostly_with_as_of(changes);
         self.fire(Call::Write { idempotency_key: None, entity, changes, ack }, delay);
     }
 
@@ -267,7 +278,11 @@ impl SimClient {
         let tests = if inputs { rng.pick(&[0, 1, 1, 2]) } else { 0 };
         let mut conditions = Vec::from_iter((0..tests).map(|_| data::condition(rng, 2)));
         let intents = rng.within(u64::from(reads.is_empty())..=3);
-        let writes = (0..intents).map(|_| data::intent(rng, inputs)).collect();
+        let mut writes = Vec::from_iter((0..intents).map(|_| data::intent(rng, inputs)));
+        writes
+            .iter_mut()
+            .filter(|it| !it.edits.is_empty())
+            .for_each(|intent| intent.set_as_of = self.draw_as_of(0.5));
         if let [_, second] = &mut conditions[..] {
             *second = Condition::AfterWrites(intents.min(2) as u32, vec![second.clone()]);
         }
@@ -328,7 +343,8 @@ impl SimClient {
             self.cursor = seen.map(|entries| oracle.position_after(entries));
         }
         let (filter, limit) = (data::filter(&mut self.rng), self.rng.pick(&[1, 3, 100, 100]));
-        let call = Call::Events { filter, after: self.cursor, limit };
+        let call =
+            Call::Events { filter, after: self.cursor, limit, options: self.watch_options() };
         if let Some((_, Reply::Events { through, .. })) = self.ask(call, None).await {
             self.cursor = Some(through);
         }

@@ -141,12 +141,12 @@ pub(super) fn intent(rng: &mut SimRng, inputs: bool) -> WriteIntent {
         edits.retain(|(earlier, _)| *earlier != name);
         edits.push((name, edit));
     }
-    WriteIntent { target, remove, edits }
+    WriteIntent { target, remove, edits, set_as_of: None }
 }
 
 pub(crate) fn set(target: WriteTarget, attribute: &str, value: Option<Value>) -> WriteIntent {
     let edits = vec![(attribute.into(), value.map_or(Edit::Remove, Edit::Set))];
-    WriteIntent { target, remove: false, edits }
+    WriteIntent { target, remove: false, edits, set_as_of: None }
 }
 
 pub(crate) fn transact(

@@ -5,6 +5,7 @@
 
 mod actions;
 mod data;
+mod marks;
 pub(crate) mod probe;
 mod reuse;
 mod runs;

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use meridian_model::api::{Ack, At, Call, CallResponse, Code, Reply};
+use meridian_model::api::{Ack, At, Call, CallResponse, Code, Reply, WatchOptions};
 use meridian_model::query::{KeyFilter, Search};
 use meridian_model::{
     Edit, Key, Outcome, Peer, Position, Read, Region, Selection, StoreKind, Value, WriteIntent,
@@ -145,7 +145,8 @@ pub(crate) async fn read_final_state(sim: Sim, region: Region) {
     }
     // The stream may have dropped its oldest events, and then the error is checked instead.
     let after = Some(Position(sim.plan.import.into()));
-    let events = Call::Events { filter: KeyFilter::default(), after, limit };
+    let options = WatchOptions { marks: true, values: false };
+    let events = Call::Events { filter: KeyFilter::default(), after, limit, options };
     client.ask(events, None).await;
 }
 
@@ -165,7 +166,7 @@ impl SimClient {
         let edit = if needs_store { Edit::Add } else { Edit::Set };
         let target = WriteTarget::Key(Key::from(format!("probe/{}", self.rng.below(8))));
         let edits = vec![("weight".into(), edit(Value::Integer(1)))];
-        let writes = vec![WriteIntent { target, remove: false, edits }];
+        let writes = vec![WriteIntent { target, remove: false, edits, set_as_of: None }];
         data::transact(Some(self.idempotency_key()), Vec::new(), writes)
     }
 

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use meridian_model::api::{Ack, Call};
-use meridian_model::{Transaction, WriteTarget};
+use meridian_model::{Changes, Transaction, WriteTarget};
 
 use super::{ClientOperation, SimClient, data};
 
@@ -37,7 +37,8 @@ impl SimClient {
         if let Call::Write { changes, ack, .. } = &mut operation.call
             && self.rng.chance(0.5)
         {
-            *changes = Vec::from_iter(changes.iter()).into_iter().rev().collect();
+            let reversed = Changes::from_iter(Vec::from_iter(changes.iter()).into_iter().rev());
+            *changes = reversed.with_as_of(changes.as_of());
             *ack = self.rng.pick(&[Ack::Global, Ack::Regional]);
         }
         operation

@@ -22,6 +22,7 @@ impl SimClient {
             let scan = vec![0; cost::HEAVY_CHANGE * self.rng.pick(&[1, 1, 5])];
             let scan = self.rng.chance(HEAVY).then_some(("scan", Some(ValueRef::Bytes(&scan))));
             let changes = data::changes(&mut self.rng, serial).iter().chain(scan).collect();
+            let changes = self.mostly_with_as_of(changes);
             let write = PlainWrite { idempotency_key: key, entity: entity.clone(), changes };
             if let Some(Call::Write { idempotency_key, entity, changes, .. }) =
                 self.admit(write.into_call(ack))

@@ -94,7 +94,7 @@ fn so_is_every_call_that_goes_on_from_that_branch_however_long_the_log_is() {
                 read_at(At::Latest),
                 read_at(At::Exactly(lost.position)),
                 take_as_read_at(lost.position),
-                Call::Events { filter, after, limit: 1 },
+                Call::Events { filter, after, limit: 1, options: Default::default() },
                 write("third", Ack::Global),
             ];
             for region in sim.plan.cluster.regions() {

@@ -12,7 +12,12 @@ const YEAR: Duration = Duration::from_secs(365 * 24 * 3_600);
 /// Each way in which a call can name a position.
 fn calls_naming(position: Position) -> Vec<Call> {
     let filter = KeyFilter::default;
-    let mut calls = vec![Call::Events { filter: filter(), after: Some(position), limit: 1 }];
+    let mut calls = vec![Call::Events {
+        filter: filter(),
+        after: Some(position),
+        limit: 1,
+        options: Default::default(),
+    }];
     for at in [At::Exactly(position), At::AtLeast(position)] {
         let search = Search { equals: vec![("status".into(), "new".into())], ..Search::default() };
         calls.extend([
@@ -111,7 +116,12 @@ fn the_position_just_before_any_entry_is_the_state_without_it() {
         let Reply::Read { entities, .. } = state.reply else { unreachable!() };
         assert_eq!(entities[0].1.cell("owner").map(|cell| cell.version), Some(last));
         for after in [last, next.previous()] {
-            let watch = Call::Events { filter: KeyFilter::default(), after: Some(after), limit: 1 };
+            let watch = Call::Events {
+                filter: KeyFilter::default(),
+                after: Some(after),
+                limit: 1,
+                options: Default::default(),
+            };
             let page = call(sim, EAST, watch, Some(&state.bookmark)).await.unwrap().reply;
             let Reply::Events { entries, .. } = page else { unreachable!() };
             assert_eq!(entries[0].position, next);

@@ -257,7 +257,10 @@ fn a_deaf_store_gives_no_watch_the_writes_that_the_log_has_lost() {
         }
         put_back(sim, disks).await;
         let (filter, after) = (KeyFilter::default(), Some(Position::ZERO));
-        let (end, events) = (sim.now() + 5 * NOTICING, Call::Events { filter, after, limit: 9 });
+        let (end, events) = (
+            sim.now() + 5 * NOTICING,
+            Call::Events { filter, after, limit: 9, options: Default::default() },
+        );
         while sim.now() < end {
             if let Ok(answer) = call(sim, EAST, events.clone(), None).await {
                 assert_eq!(answer.bookmark.position, kept.position, "{:?}", answer.reply);

@@ -4,9 +4,11 @@
 //! reply's position, because a certifier may send a verdict before it has written the
 //! verdict batch.
 
-use meridian_model::api::{Ack, At, Call, CallResponse, Code, CopyDigest, Error, Reply};
+use meridian_model::api::{
+    Ack, At, Call, CallResponse, Code, CopyDigest, Error, Reply, WatchOptions,
+};
 use meridian_model::query::{Cell, Change, ChangeEvent, Digest, EntityState, KeyFilter};
-use meridian_model::{Date, Key, Origin, Outcome, Position, Selection, StoreKind};
+use meridian_model::{Date, Edition, Key, Origin, Outcome, Position, Selection, StoreKind};
 use meridian_roles::gateway::CallId;
 
 use super::ids::as_remembered;
@@ -150,16 +152,19 @@ impl Oracle {
             }
             // No entity here is larger than a page.
             (
-                Call::Scan { filter, after, limit, at, .. },
+                Call::Scan { filter, after, limit, at, marks, .. },
                 Reply::Scan { position, entities, more, partial: false },
             ) => {
                 self.check_snapshot(open, *at, *position);
                 check_page(entities.len(), *limit, *more);
-                self.check_scan((filter, after.as_ref()), *position, entities, *more);
+                self.check_scan((filter, after.as_ref(), *marks), *position, entities, *more);
             }
-            (Call::Events { filter, after, limit }, Reply::Events { entries, through, .. }) => {
+            (
+                Call::Events { filter, after, limit, options },
+                Reply::Events { entries, through, .. },
+            ) => {
                 check_page(entries.len(), *limit, false);
-                self.check_events(filter, after.unwrap_or(*through), *through, entries);
+                self.check_events((filter, *options), after.unwrap_or(*through), *through, entries);
             }
             (Call::Stamp, Reply::Stamp) => {}
             (Call::Verify { .. }, Reply::Verifying { percent, .. }) => assert!(*percent < 100),
@@ -211,6 +216,7 @@ impl Oracle {
             }
             (Code::Invalid, _) => {
                 open.context.invalid
+                    || self.is_stopped_by_a_mark(&open.call)
                     || self.may_be_indexed(&open.call, open.context.index, false)
                     || self.covers_a_loss(open.bookmark.as_ref())
                     || self.is_lost_on_a_fork(open)
@@ -246,6 +252,21 @@ impl Oracle {
             operation.sends[open.send].refused = true;
             if let Some(region) = operation.batch.map(|(region, ..)| region).or(operation.origin) {
                 operation.cause(&op, region);
+            }
+        }
+    }
+
+    /// Whether it has a mark and the cluster began in edition 2, or is a watch that must stop at one.
+    fn is_stopped_by_a_mark(&self, call: &Call) -> bool {
+        match call {
+            Call::Events { filter, after: Some(after), options, .. } => {
+                // The scan of the log may not have come that far yet.
+                let next = self.state.events(filter, *after, self.head()).into_iter().next();
+                let is_marked = |it: ChangeEvent| it.writes[0].changes.as_of().is_some();
+                self.plan.marks && *options == WatchOptions::default() && next.is_none_or(is_marked)
+            }
+            _ => {
+                call.marks().next().is_some() && self.cluster().editions().required < Edition::THIRD
             }
         }
     }
@@ -344,30 +365,44 @@ impl Oracle {
 
     fn check_scan(
         &self,
-        (filter, after): (&KeyFilter, Option<&Key>),
+        (filter, after, marks): (&KeyFilter, Option<&Key>, bool),
         at: Position,
         got: &[(Key, EntityState)],
         more: bool,
     ) {
-        let entities = self.state.entities(at);
+        let entities = self.state.entities(at, marks);
         let mut rest = entities.filter(|(key, _)| filter.matches(key) && Some(*key) > after);
         for (key, state) in got {
             let (next, model) = rest.next().unzip();
             assert_eq!(Some(key), next, "the next key of a scan at {at}");
-            check_entity(key, at, state, &model.unwrap_or_default());
+            let mut model = model.unwrap_or_default();
+            model.cells.retain(|cell| marks || cell.value.is_some());
+            check_entity(key, at, state, &model);
         }
         assert!(more || rest.next().is_none(), "a scan at {at} ended early, after {got:?}");
     }
 
     fn check_events(
         &self,
-        filter: &KeyFilter,
+        (filter, options): (&KeyFilter, WatchOptions),
         after: Position,
         through: Position,
         got: &[ChangeEvent],
     ) {
         assert!(through >= after, "events after {after} went back to {through}");
-        let entries = self.state.events(filter, after, through);
+        let mut entries = self.state.events(filter, after, through);
+        for ChangeEvent { position, writes, values, .. } in &mut entries {
+            for write in writes {
+                let is_safe = options.marks || options.values || write.changes.as_of().is_none();
+                assert!(is_safe, "a watch that knows no marks was given {write:?}");
+                values.extend(options.values.then(|| {
+                    let mut cells =
+                        self.state.entity(&write.entity, &Selection::All, *position).cells;
+                    cells.retain(|cell| cell.value.is_some());
+                    EntityState { cells, removed_at: None }
+                }));
+            }
+        }
         assert!(got == entries, "wrong events in {after}..={through}: {got:?}, not {entries:?}");
     }
 
@@ -421,9 +456,11 @@ fn check_page(length: usize, limit: u32, more: bool) {
     assert!(length > 0 || !more, "an empty page says that there is more");
 }
 
-/// A store may forget removals, but whatever it does say must be true.
+/// A store may forget removals that have no marks, but whatever it does say must be true.
 fn check_entity(key: &str, at: Position, got: &EntityState, model: &EntityState) {
-    let is_told = |cell: &&Cell| cell.value.is_some() || got.cell(&cell.attribute).is_some();
+    let is_told = |cell: &&Cell| {
+        cell.value.is_some() || cell.mark.is_some() || got.cell(&cell.attribute).is_some()
+    };
     let right = got.cells.iter().eq(model.cells.iter().filter(is_told))
         && got.removed_at.is_none_or(|removal| Some(removal) == model.removed_at);
     assert!(right, "wrong state of {key} at {at}: {got:?}, not {model:?}");

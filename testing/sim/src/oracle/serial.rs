@@ -9,8 +9,9 @@ use std::cmp::Ordering;
 use std::collections::BTreeSet;
 
 use meridian_model::{
-    Condition, Conflict, Decline, Edit, Field, Key, KeyScope, Name, Outcome, Position, Read,
-    SearchRead, Selection, Test, Transaction, Value, Write, WriteIntent, WriteTarget, limits,
+    Changes, Condition, Conflict, Decline, Edit, Field, Key, KeyScope, Name, Outcome, Position,
+    Precedence, Read, SearchRead, Selection, Test, Transaction, Value, Write, WriteIntent,
+    WriteTarget, limits,
 };
 
 use super::rights::is_inside;
@@ -164,7 +165,19 @@ impl PriorState<'_> {
             let last_value = |name: &Name| edits.iter().find(|(it, _)| it == name)?.1.as_ref();
             let changes = names.into_iter().map(|name| (name, last_value(name).map(Value::as_ref)));
             let removed = edits.len() < newest_first.count();
-            Write { entity: entity.clone(), removed, changes: changes.collect() }
+            let is_for_it = |it: &&WriteIntent| match &it.target {
+                WriteTarget::Key(key) => key == entity,
+                WriteTarget::From(field) => self.value(field) == Some(entity.clone().into()),
+            };
+            let as_of =
+                transaction.writes.iter().rev().filter(is_for_it).find_map(|it| it.set_as_of);
+            let precedence =
+                Precedence::overriding(as_of.filter(|_| !edits.is_empty()).map(|it| it.mark));
+            Write {
+                entity: entity.clone(),
+                removed,
+                changes: Changes::from_iter(changes).with_precedence(precedence),
+            }
         };
         let entities: BTreeSet<&Key> = steps.iter().map(|(entity, _)| entity).collect();
         Ok(entities.into_iter().map(write).collect())
@@ -185,7 +198,7 @@ impl PriorState<'_> {
 
     fn add_steps(
         &self,
-        WriteIntent { target, remove, edits }: &WriteIntent,
+        WriteIntent { target, remove, edits, .. }: &WriteIntent,
         key_scope: &KeyScope,
         steps: &mut Vec<SerialEdit>,
     ) -> Result<(), Decline> {

@@ -58,9 +58,16 @@ impl OracleState {
                 removed_at = Some(*position);
             }
             let selected = write.changes.iter().filter(|(name, _)| selection.contains(name));
-            last_writes.extend(selected.map(|(name, value)| (name, (*position, value))));
+            let (as_of, set_as_of) = write.changes.precedence().fields();
+            for (name, value) in selected {
+                let written = (value, as_of.or(set_as_of));
+                let stored = last_writes.get(name).map_or(written, |(_, stored)| *stored);
+                let has_lost = as_of.is_some() && as_of < stored.1;
+                last_writes.insert(name, (*position, if has_lost { stored } else { written }));
+            }
         }
-        let cells = last_writes.into_iter().map(|(name, (version, value))| Cell {
+        let cells = last_writes.into_iter().map(|(name, (version, (value, mark)))| Cell {
+            mark,
             attribute: name.into(),
             version,
             value: value.map(ValueRef::to_owned),
@@ -69,14 +76,24 @@ impl OracleState {
     }
 
     pub(super) fn value(&self, field: &Field, at: Position) -> Option<Value> {
-        let mut writes = self.history(&field.entity, at).iter().rev();
-        writes.find_map(|(_, write)| write.get(&field.attribute))?.map(ValueRef::to_owned)
+        self.entity(&field.entity, &Selection::only([&*field.attribute]), at).cells.pop()?.value
     }
 
-    /// The entities that have any attribute, in key order.
-    pub(super) fn entities(&self, at: Position) -> impl Iterator<Item = (&Key, EntityState)> {
+    /// Whether the entity's last write through this position has an `as_of`.
+    pub(super) fn may_have_lost(&self, key: &str, at: Position) -> bool {
+        self.history(key, at).last().is_some_and(|(_, write)| write.changes.as_of().is_some())
+    }
+
+    /// The entities that have any attribute, or with `marks` any mark, in key order.
+    pub(super) fn entities(
+        &self,
+        at: Position,
+        marks: bool,
+    ) -> impl Iterator<Item = (&Key, EntityState)> {
         let states = self.histories.keys().map(move |k| (k, self.entity(k, &Selection::All, at)));
-        states.filter(|(_, state)| state.cells.iter().any(|cell| cell.value.is_some()))
+        states.filter(move |(_, state)| {
+            state.cells.iter().any(|cell| cell.value.is_some() || (marks && cell.mark.is_some()))
+        })
     }
 
     /// In the order of its sort, and otherwise of keys.
@@ -97,7 +114,7 @@ impl OracleState {
                 })
                 && only_sort.is_none_or(|sort| state.value(&sort.attribute).is_some())
         };
-        let visible = self.entities(at).filter(|(key, _)| is_inside(&search.key_scope, key));
+        let visible = self.entities(at, false).filter(|(key, _)| is_inside(&search.key_scope, key));
         let mut hits = Vec::from_iter(visible.filter(|(_, state)| matches(state)));
         if let Some(sort) = &search.sort {
             hits.sort_by(|(_, a), (_, b)| order::compare(sort, a, b));
@@ -115,7 +132,12 @@ impl OracleState {
         let entries = self.entries.iter().filter(|entry| range.contains(&entry.position));
         let filtered = entries.map(|entry| {
             let writes = entry.writes.iter().filter(|write| filter.matches(&write.entity));
-            ChangeEvent { writes: writes.cloned().collect(), id: entry.id.clone(), ..*entry }
+            ChangeEvent {
+                writes: writes.cloned().collect(),
+                id: entry.id.clone(),
+                values: Vec::new(),
+                ..*entry
+            }
         });
         filtered.filter(|entry| !entry.writes.is_empty()).collect()
     }

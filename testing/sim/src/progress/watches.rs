@@ -20,7 +20,8 @@ const WRITE_EVERY: Duration = Duration::from_millis(20);
 async fn follow(sim: Sim, gateway: Peer, filter: KeyFilter, end: Rc<Cell<Position>>) {
     let (mut rng, mut after) = (sim.rng(), None);
     while after < Some(end.get()) {
-        let call = Call::Events { filter: filter.clone(), after, limit: 2 };
+        let call =
+            Call::Events { filter: filter.clone(), after, limit: 2, options: Default::default() };
         let reply = sim.ask(gateway, call, rng.millis(20..=1_500)).await;
         if let Some(Reply::Events { through, .. }) = reply {
             after = Some(through);

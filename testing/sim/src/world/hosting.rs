@@ -157,7 +157,7 @@ impl World {
                 _ => unreachable!("{me} was sent what is meant for another kind of role"),
             }
         }
-        if let Peer::Hub { .. } = me {
+        if let Peer::Hub { .. } | Peer::Gateway { .. } = me {
             let date = process.first_date + time;
             volatile.hosted.role().step(now, Input::Date(date), &mut effects);
         }

@@ -13,7 +13,7 @@ use super::transact::Transact;
 use super::verify::Verify;
 use super::watch::Watch;
 use super::write::Write;
-use super::{Machine, OpenCall};
+use super::{Machine, OpenCall, marks};
 use crate::gateway::admission::Admission;
 use crate::gateway::region::{Freshness, HomeRegion, RegionState};
 use crate::gateway::{CallId, CallNumber, CallerId, Parts};
@@ -27,7 +27,7 @@ pub(super) fn open(
 ) -> Result<Box<Entry>, Error> {
     let cluster_id = parts.region.cluster().id();
     let bookmark = bookmark.unwrap_or_else(|| Bookmark::at(cluster_id, Position::ZERO));
-    validate(&call, &bookmark, &parts.region)?;
+    validate(now, &call, &bookmark, &parts.region)?;
     if let (Call::Transact { .. } | Call::PipelinedRead { .. }, Some(it)) = (&call, from.connection)
     {
         parts.stores.note_transaction(it);
@@ -61,9 +61,11 @@ pub(super) fn open(
     Ok(match call {
         Call::Write { idempotency_key, entity, changes, ack } => {
             let write = PlainWrite { idempotency_key, entity, changes };
-            entry.with(Write::new(smallvec![write], ack, cluster))
+            entry.with(Write::new(now, smallvec![write], ack, &parts.region))
         }
-        Call::Writes { writes, ack } => entry.with(Write::new(writes.into(), ack, cluster)),
+        Call::Writes { writes, ack } => {
+            entry.with(Write::new(now, writes.into(), ack, &parts.region))
+        }
         Call::Transact { idempotency_key, transaction } => {
             entry.with(Transact::new(idempotency_key, transaction, cluster))
         }
@@ -78,11 +80,13 @@ pub(super) fn open(
         Call::History { entity, limit, page, at } => {
             entry.try_with(History::read(entity, limit, (at, page), cluster), admission)?
         }
-        Call::Scan { filter, after, after_attribute, limit, at, for_watch } => {
-            let scan = Scan { filter, after, after_attribute, limit, for_watch, kept: None };
+        Call::Scan { filter, after, after_attribute, limit, at, for_watch, marks } => {
+            let scan = Scan { filter, after, after_attribute, limit, for_watch, marks, kept: None };
             entry.with(Read::new(scan, at))
         }
-        Call::Events { filter, after, limit } => entry.with(Watch::new(filter, after, limit)),
+        Call::Events { filter, after, limit, options } => {
+            entry.with(Watch::new(filter, after, limit, options))
+        }
         Call::Verify { resume } => entry.try_with(Verify::new(resume, cluster), admission)?,
         Call::Import { recipe } => entry.with(Import::Unsent { recipe }),
         Call::Stamp => entry.with(Stamp),
@@ -106,7 +110,12 @@ impl Entry<()> {
     }
 }
 
-fn validate(call: &Call, bookmark: &Bookmark, region: &HomeRegion) -> Result<(), Error> {
+fn validate(
+    now: Instant,
+    call: &Call,
+    bookmark: &Bookmark,
+    region: &HomeRegion,
+) -> Result<(), Error> {
     let cluster = region.cluster();
     call.validate(cluster.attributes()).map_err(|error| Error {
         in_every_send: is_judged_alike_in_every_send(call, region.view()),
@@ -117,6 +126,14 @@ fn validate(call: &Call, bookmark: &Bookmark, region: &HomeRegion) -> Result<(),
             return Err(Error::invalid("a gateway takes many writes only if they are a run"));
         }
         call.validate_each_write(cluster.attributes())?;
+    }
+    // A write that is invalid fails by itself, but no write of a run may pass one that is refused.
+    let mut faults =
+        call.marks().filter_map(|as_of| marks::require_loggable(now, as_of, region).err());
+    if let Some(error) =
+        faults.find(|it| it.code.is_refusal() || !matches!(call, Call::Writes { .. }))
+    {
+        return Err(error);
     }
     if bookmark.cluster != cluster.id() {
         return Err(Error::invalid("the bookmark or page token is from another cluster"));

@@ -9,12 +9,14 @@ mod arrival;
 mod context;
 mod held;
 mod import;
+mod marks;
 mod read;
 mod stamp;
 mod table;
 mod transact;
 mod verify;
 mod watch;
+mod watch_values;
 mod write;
 
 use std::time::Duration;

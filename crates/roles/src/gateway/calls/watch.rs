@@ -2,22 +2,29 @@
 //!
 //! It reads the stream if there may be any. Otherwise it waits on the stream's tail, or failing
 //! that for the log to move. At its deadline it says how far it has looked.
+//!
+//! A write with an `as_of` may have lost. So the watch ends just before the first such write, unless
+//! its follower knows of marks, or has asked for each entity's [values](super::watch_values).
 
-use meridian_model::api::{At, Reply};
-use meridian_model::query::{KeyFilter, QueryAnswer};
-use meridian_model::{Position, StoreKind};
+use meridian_model::api::{At, Error, Reply, WatchOptions};
+use meridian_model::query::{ChangeEvent, KeyFilter, QueryAnswer};
+use meridian_model::{Position, StoreKind, limits};
+use meridian_protocol::CorrelationId;
+use meridian_protocol::planted::Bug;
 
 use super::context::Gathered;
+use super::watch_values::{EventPage, ValueFetch};
 use super::{Context, Event, Machine, Phase, Step};
 use crate::gateway::gone;
 use crate::gateway::region::Needs;
-use crate::gateway::stores::{Gather, kept_range, plans};
+use crate::gateway::stores::{Answer, Gather, kept_range, plans};
 
 pub(super) struct Watch {
     filter: KeyFilter,
     /// With `None`, the call only asks where the present is.
     after: Option<Position>,
     limit: u32,
+    options: WatchOptions,
     state: State,
 }
 
@@ -33,11 +40,22 @@ enum State {
         gather: Gather,
         is_retiring: bool,
     },
+    /// It has read the stream at this position, and waits for the values of what it found.
+    Fetching {
+        at: Position,
+        fetch: Box<ValueFetch>,
+    },
 }
 
 impl Watch {
-    pub(super) fn new(filter: KeyFilter, after: Option<Position>, limit: u32) -> Self {
-        Self { filter, after, limit, state: State::CatchingUp }
+    pub(super) fn new(
+        filter: KeyFilter,
+        after: Option<Position>,
+        limit: u32,
+        options: WatchOptions,
+    ) -> Self {
+        let limit = if options.values { limit.min(limits::ENTITIES as u32) } else { limit };
+        Self { filter, after, limit, options, state: State::CatchingUp }
     }
 
     fn advance(&mut self, cx: &mut Context) -> Step {
@@ -69,7 +87,7 @@ impl Watch {
         Ok(None)
     }
 
-    fn reply(&self, at: Position, answers: Vec<QueryAnswer>, cx: &mut Context) -> Step {
+    fn take_events(&mut self, at: Position, answers: Vec<QueryAnswer>, cx: &mut Context) -> Step {
         let view = cx.region.view();
         cx.stores.keep_changes(&self.filter, self.after.unwrap_or(at));
         // What only a store has may be a tail that the log has just lost.
@@ -77,8 +95,38 @@ impl Watch {
         if entries.is_empty() && through >= at {
             cx.stores.note_quiet(cx.now, &self.filter, view);
         }
-        view.branch().cover(&mut cx.call.bookmark, through);
-        Ok(Some(Reply::Events { entries, through, more: through < at }))
+        let mut page = EventPage { entries, through };
+        if self.options.values && !page.entries.is_empty() {
+            let fetch = ValueFetch::begin(page, cx)?.into();
+            self.enter(State::Fetching { at, fetch }, cx);
+            return Ok(None);
+        }
+        if !self.options.marks && !Bug::WatchPastMarks.is_planted() {
+            end_before_as_of(&mut page)?;
+        }
+        Ok(Some(reply(page, at, cx)))
+    }
+
+    /// Takes a store's answer to the [`ValueFetch`], which the state must have.
+    fn take_values(&mut self, id: CorrelationId, answer: Answer, cx: &mut Context) -> Step {
+        let State::Fetching { fetch, .. } = &mut self.state else { return Ok(None) };
+        let answers = match cx.gather(&mut fetch.gather, id, answer)? {
+            Gathered::Partly => return Ok(None),
+            Gathered::Whole(answers) => Ok(answers),
+            Gathered::Failed(error) => Err(error),
+        };
+        self.stop(cx);
+        let State::Fetching { at, fetch } = std::mem::replace(&mut self.state, State::CatchingUp)
+        else {
+            unreachable!("the state has not changed")
+        };
+        match answers {
+            Ok(answers) => return Ok(Some(reply(fetch.finish(answers, at, cx)?, at, cx))),
+            Err(error) => {
+                self.state = State::Fetching { at, fetch: fetch.retry(error, cx)?.into() }
+            }
+        }
+        Ok(None)
     }
 
     fn enter(&mut self, state: State, cx: &mut Context) {
@@ -100,7 +148,7 @@ impl Machine for Watch {
                 let (at, is_retiring) = (gather.at, *is_retiring);
                 let (oldest, newest) = match cx.gather(gather, id, answer)? {
                     Gathered::Partly => return Ok(None),
-                    Gathered::Whole(answers) => return self.reply(at, answers, cx),
+                    Gathered::Whole(answers) => return self.take_events(at, answers, cx),
                     Gathered::Failed(error) => kept_range(error, at)?,
                 };
                 let old = cx.region.cluster().retiring(StoreKind::Stream).next();
@@ -109,6 +157,9 @@ impl Machine for Watch {
                 let gather = cx.ask(at, true, queries)?;
                 self.enter(State::Reading { gather, is_retiring: true }, cx);
                 Ok(None)
+            }
+            (State::Fetching { .. }, _, Event::Answer(id, answer)) => {
+                self.take_values(id, answer, cx)
             }
             (State::CatchingUp, Some(after), Event::TimedOut)
                 if after <= cx.region.view().head().max(cx.call.bookmark.position) =>
@@ -130,7 +181,7 @@ impl Machine for Watch {
         match self.state {
             State::CatchingUp => Phase::Region,
             State::Quiet { .. } => Phase::Tail,
-            State::Reading { .. } => Phase::Stores,
+            State::Reading { .. } | State::Fetching { .. } => Phase::Stores,
         }
     }
 
@@ -139,12 +190,35 @@ impl Machine for Watch {
             State::CatchingUp => {}
             State::Quiet { .. } => cx.stores.stop_awaiting_change(cx.call.id, &self.filter),
             State::Reading { gather, .. } => cx.stores.cancel(gather),
+            State::Fetching { fetch, .. } => cx.stores.cancel(&fetch.gather),
         }
     }
 
     fn subscription(&self) -> Option<(&KeyFilter, Position)> {
         Some((&self.filter, self.after?))
     }
+}
+
+/// Cuts the page before its first write that may have lost, and fails if no entry is then left.
+fn end_before_as_of(page: &mut EventPage) -> Result<(), Error> {
+    let may_have_lost =
+        |entry: &ChangeEvent| entry.writes.iter().any(|it| it.changes.precedence().may_lose());
+    match page.entries.iter().position(may_have_lost) {
+        Some(0) => Err(Error::invalid(format!(
+            "the write at position {} has an `as_of`, so it may have lost to a newer one; watch \
+             with `values` to get each entity's state, or with `marks` and apply the rule",
+            page.entries[0].position
+        ))),
+        first => {
+            page.truncate(first.unwrap_or(usize::MAX));
+            Ok(())
+        }
+    }
+}
+
+fn reply(EventPage { entries, through }: EventPage, at: Position, cx: &mut Context) -> Reply {
+    cx.region.view().branch().cover(&mut cx.call.bookmark, through);
+    Reply::Events { entries, through, more: through < at }
 }
 
 fn no_events(through: Position, more: bool, cx: &mut Context) -> Reply {

@@ -4,20 +4,22 @@
 //! A *run* of writes to one entity goes through those like one write of its whole size, so nothing
 //! here can reorder it. The writes are moved into the log's payload, and the call keeps no copy.
 
-use meridian_model::api::{Ack, PlainWrite, Reply, WriteResult};
-use meridian_model::{Cluster, Stripe};
+use meridian_model::api::{Ack, Error, PlainWrite, Reply, WriteResult};
+use meridian_model::{Instant, Precedence, Stripe};
 use meridian_protocol::{CorrelationId, WriteAck};
 use smallvec::SmallVec;
 
-use super::{Context, Event, Machine, Phase, Step};
+use super::{Context, Event, Machine, Phase, Step, marks};
 use crate::gateway::admission::ChangeWork;
 use crate::gateway::log::{LogResult, Logged};
-use crate::gateway::region::{Intent, Needs};
+use crate::gateway::region::{HomeRegion, Intent, Needs};
 use crate::gateway::stores::ShardParts;
 
 pub(super) struct Write {
     /// Empty once they have been submitted.
     writes: SmallVec<[PlainWrite; 1]>,
+    /// The writes of a run that fail for their `as_of`, each with its place in the run.
+    invalid: Vec<(usize, Error)>,
     ack: Ack,
     stripe: Stripe,
     work: ChangeWork,
@@ -36,14 +38,33 @@ enum State {
 
 impl Write {
     /// There must be at least one write, and all must be to one entity.
-    pub(super) fn new(writes: SmallVec<[PlainWrite; 1]>, ack: Ack, cluster: &Cluster) -> Self {
-        let stripe = cluster.stripe_of(&writes[0].entity);
+    pub(super) fn new(
+        now: Instant,
+        mut writes: SmallVec<[PlainWrite; 1]>,
+        ack: Ack,
+        region: &HomeRegion,
+    ) -> Self {
+        let cluster = region.cluster();
+        let (stripe, mut invalid, mut count) =
+            (cluster.stripe_of(&writes[0].entity), Vec::new(), 0);
+        writes.retain(|PlainWrite { changes, .. }| {
+            count += 1;
+            let Some(as_of) = changes.as_of() else { return true };
+            // The log keeps only the mark, and not whether that was given as a time.
+            *changes = std::mem::take(changes).with_precedence(Precedence::Yields(as_of.mark));
+            let Err(error) = marks::require_loggable(now, as_of, region) else { return true };
+            invalid.push((count - 1, error));
+            false
+        });
         let work = ChangeWork::of_writes(&writes, ack, cluster.attributes());
-        Self { writes, ack, stripe, work, has_paused: false, state: State::CatchingUp }
+        Self { writes, invalid, ack, stripe, work, has_paused: false, state: State::CatchingUp }
     }
 
     /// Goes as far towards the log as it can without waiting.
     fn advance(&mut self, cx: &mut Context) -> Step {
+        if self.writes.is_empty() {
+            return Ok(Some(self.reply_to_run(Vec::new())));
+        }
         self.stop(cx);
         self.state = State::CatchingUp;
         let keys = self.writes.iter().filter_map(|it| it.idempotency_key.as_ref());
@@ -66,6 +87,14 @@ impl Write {
         let payload = cx.log.writes(self.stripe, self.ack, self.writes.drain(..), cx.region.view());
         self.state = State::Submitted(cx.submit(payload, &self.work)?);
         Ok(None)
+    }
+
+    /// `results` are those of the writes that were submitted.
+    fn reply_to_run(&mut self, mut results: Vec<WriteResult>) -> Reply {
+        for (place, error) in self.invalid.drain(..) {
+            results.insert(place.min(results.len()), Err(error));
+        }
+        Reply::Writes(results)
     }
 
     /// Adds a write's ack to the bookmark. `None` if that is not the kind of ack that the caller
@@ -99,7 +128,10 @@ impl Machine for Write {
             }
             (State::Submitted(_), Event::Logged(Logged::Run(results))) => {
                 let results = results.into_iter().map(|it| self.acknowledge(it, cx));
-                Ok(results.collect::<Option<_>>().map(Reply::Writes))
+                Ok(results.collect::<Option<_>>().map(|results| self.reply_to_run(results)))
+            }
+            (State::Submitted(_), Event::Logged(logged)) if !self.invalid.is_empty() => {
+                Ok(self.acknowledge(Ok(logged), cx).map(|result| self.reply_to_run(vec![result])))
             }
             (State::Submitted(_), Event::Logged(logged)) => {
                 let position = self.acknowledge(Ok(logged), cx).transpose()?;

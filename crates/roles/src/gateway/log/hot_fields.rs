@@ -113,7 +113,7 @@ impl HotFields {
     /// The hot attributes that a transaction writes by name, or by removing their entity.
     fn written<'a>(&'a self, writes: &'a [WriteIntent]) -> BTreeMap<&'a Key, BTreeSet<&'a Name>> {
         let mut written = BTreeMap::<_, BTreeSet<_>>::new();
-        for WriteIntent { target, remove, edits } in writes {
+        for WriteIntent { target, remove, edits, .. } in writes {
             let WriteTarget::Key(entity) = target else { continue };
             let Some(HotEntity { names: hot, .. }) = self.hot.get(entity) else { continue };
             let names = written.entry(entity).or_default();

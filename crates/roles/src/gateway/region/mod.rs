@@ -17,7 +17,7 @@ use std::time::Duration;
 
 use meridian_model::api::Error;
 use meridian_model::{
-    Cluster, Epoch, Generations, Instant, Lane, LogPoint, LogTime, Peer, Position, Region,
+    Cluster, Date, Epoch, Generations, Instant, Lane, LogPoint, LogTime, Peer, Position, Region,
     SealedBlock,
 };
 use meridian_protocol::{
@@ -45,6 +45,8 @@ pub(crate) struct HomeRegion {
     confirmed_through: LogTime,
     /// When the last message came, from anyone.
     heard: Instant,
+    /// The last reading of this machine's wall clock, and when that was.
+    own_date: Option<(Date, Instant)>,
     waitlist: Waitlist,
     /// As they were when calls were last woken.
     foundations: Foundations,
@@ -74,6 +76,7 @@ impl HomeRegion {
         Self {
             cluster,
             home,
+            own_date: None,
             foundations: view.foundations(),
             view,
             sealed: SealedBlocks::default(),
@@ -106,6 +109,16 @@ impl HomeRegion {
             return Err(unavailable("this gateway is cut off from its region"));
         }
         self.view.require_open()
+    }
+
+    pub(crate) fn set_own_date(&mut self, now: Instant, date: Date) {
+        self.own_date = Some((date, now));
+    }
+
+    /// The later of the log's date and this machine's. The first stands still while the region is cut
+    /// off, and the second may be wrong.
+    pub(crate) fn latest_date(&self, now: Instant) -> Option<Date> {
+        self.own_date.map(|(date, read_at)| date + (now - read_at)).max(self.view.date())
     }
 
     /// Has a call woken when the log next moves, or anything else changes.

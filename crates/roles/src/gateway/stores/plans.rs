@@ -3,16 +3,14 @@
 use meridian_model::api::{Code, Error, Reply};
 use meridian_model::cluster::ShardSet;
 use meridian_model::query::{ChangeEvent, EntityState, KeyFilter, Query, QueryAnswer};
-use meridian_model::{
-    Cluster, Date, Key, Position, Selection, Shard, StoreKind, Write, cost, limits,
-};
+use meridian_model::{Cluster, Date, Key, Position, Selection, Shard, StoreKind, Write, limits};
 use smallvec::{SmallVec, smallvec};
 
 use super::{QueryTarget, ShardParts};
 use crate::gateway::unavailable;
 
 /// A page that is made from those of several shards takes no more items once it is this large.
-const MERGED_PAGE_BYTES: usize = 4 * limits::PAGE_BYTES;
+pub(crate) const MERGED_PAGE_BYTES: usize = 4 * limits::PAGE_BYTES;
 /// A page of events is divided no further, since all of them may come from one shard.
 const MAX_PARTS: usize = 16;
 
@@ -116,10 +114,7 @@ pub(crate) fn scan(position: Position, limit: u32, answers: Gathered) -> Result<
     }
     all.retain(|(key, _)| complete_through.as_ref().is_none_or(|(last, _)| key <= last));
     all.sort_by(|(a, _), (b, _)| a.cmp(b));
-    let cells = |state: &EntityState| -> usize {
-        state.cell_refs().map(|(name, _, value)| cost::attribute(name, value)).sum()
-    };
-    let fitting = fitting(limit, all.iter().map(|(key, state)| key.len() + cells(state)));
+    let fitting = fitting(limit, all.iter().map(|(key, state)| key.len() + state.weight()));
     let is_cut = fitting < all.len();
     all.truncate(fitting);
     let partial = !is_cut && complete_through.as_ref().is_some_and(|(_, partial)| *partial);

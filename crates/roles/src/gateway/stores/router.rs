@@ -542,6 +542,7 @@ impl PendingQuery {
             | Query::Select { .. }
             | Query::History { .. }
             | Query::Scan { .. }
+            | Query::ScanWithMarks { .. }
             | Query::PositionAt(_) => 500,
             Query::Digest { .. } => 4_000,
         });

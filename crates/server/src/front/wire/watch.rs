@@ -90,7 +90,10 @@ impl WatchStream {
                 return Err(refusal);
             }
             sleep(pause).await;
-            timeout = timeout.max(PROGRESS);
+            // Values that have to come from the archive may take longer than a step usually has.
+            let has_values = self.cursor.options().values;
+            timeout =
+                if has_values { (2 * timeout).min(self.timeout) } else { timeout }.max(PROGRESS);
         }
     }
 }

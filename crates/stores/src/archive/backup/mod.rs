@@ -52,6 +52,12 @@ impl Backup {
         Self::with_summary(location, summary)?.summary.write(location)
     }
 
+    /// Whether any object with writes through this position has a write with a mark.
+    pub fn has_marks(&self, through: Position) -> bool {
+        let mut objects = self.shards.iter().flat_map(|shard| &shard.objects);
+        objects.any(|object| object.first_position <= through && object.greatest_mark.is_some())
+    }
+
     /// Takes an operator's word that release 0.2.0 has not spoiled it.
     pub fn vouch(&mut self) {
         self.needs_vouch = false;

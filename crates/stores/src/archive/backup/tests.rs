@@ -9,8 +9,8 @@ use std::time::Duration;
 
 use meridian_model::query::{Query, QueryAnswer};
 use meridian_model::{
-    Attributes, ClusterId, FoldNumber, FormerLog, LogId, RequestId, Restore, StoreKind, ValueRef,
-    Write,
+    Attributes, ClusterId, FoldNumber, FormerLog, LogId, Mark, Precedence, RequestId, Restore,
+    StoreKind, ValueRef, Write,
 };
 use meridian_protocol::records::FeedBatch;
 use rand::{RngExt, SeedableRng};
@@ -20,6 +20,8 @@ use super::*;
 use crate::{Medium, MemoryDisk, Store, StoreSpec, Tuning, common};
 
 const ENTITIES: u64 = 200;
+/// The writes of later folds have marks.
+const UNMARKED_FOLDS: u64 = 200;
 
 fn key(number: u64) -> String {
     format!("shipment/{number:03}")
@@ -42,7 +44,18 @@ fn fold(number: u64, after: Position, buckets: Buckets) -> FeedBatch {
         let writes = (first..first + 3).map(write).filter(|it| buckets.holds(&it.entity));
         common::entry(floor + nth, writes.collect())
     };
-    let (entries, date) = ((1..=40).map(entry).collect(), Some(Date::from_micros(10 * number)));
+    let (mut entries, date) =
+        (Vec::from_iter((1..=40).map(entry)), Some(Date::from_micros(10 * number)));
+    for (write, nth) in entries
+        .iter_mut()
+        .flat_map(|it| &mut it.writes)
+        .zip(0..)
+        .filter(|_| number > UNMARKED_FOLDS)
+    {
+        let mark = Mark::new(1 + nth % 7).unwrap();
+        let precedence = if write.removed { Precedence::Overrides } else { Precedence::Yields };
+        write.changes = write.changes.clone().with_precedence(precedence(mark));
+    }
     FeedBatch { after, through: floor + 40, date, entries, ..FeedBatch::default() }
 }
 
@@ -135,6 +148,27 @@ fn any_shards_restore_into_any_others_with_the_histories_of_any_position() {
             assert_eq!(histories(&new, restore.at), histories(&old, through), "{from} to {to}");
             let last_dated = new[0].answer(restore.at, &Query::PositionAt(Date::NEVER));
             assert_eq!(last_dated, Ok(QueryAnswer::Position(Some(through))));
+        }
+    }
+}
+
+#[test]
+fn a_restore_into_other_shards_keeps_every_mark() {
+    let folder = tempfile::tempdir().unwrap();
+    let old = write_backup(folder.path(), 2, UNMARKED_FOLDS + 9);
+    let (backup, through) = (open(folder.path()).unwrap(), old[0].saved().position);
+    assert!(backup.has_marks(through) && !backup.has_marks(Position(9_040)));
+    let restore = restore_of(&backup, through);
+    for count in [2, 3] {
+        let new =
+            Vec::from_iter((0..count).map(|nth| restored(&backup, restore, &spec(nth, count))));
+        assert_eq!(histories(&new, restore.at), histories(&old, through));
+        for entity in (0..ENTITIES).map(key) {
+            let get = |shards: &[Arc<dyn Store>], at| {
+                let shard = meridian_model::Bucket::of(&entity).part(shards.len() as u16);
+                shards[usize::from(shard)].answer(at, &common::get_all(&entity)).unwrap()
+            };
+            assert_eq!(get(&new, restore.at), get(&old, through));
         }
     }
 }

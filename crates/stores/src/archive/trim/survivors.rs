@@ -4,13 +4,16 @@
 //! removes it. The first write that gave an attribute any value is kept too, with its value blanked,
 //! since an index that is replayed orders its hits by that.
 //!
+//! If the last write has an `as_of`, the write that won is kept as well. So is the last one that could
+//! not lose, which hides any greater mark before it from a replay that reads more than the survivors.
+//!
 //! An entity's writes are spread over all the objects. So they are read one range of keys at a time,
 //! and the range narrows whenever it outgrows its memory.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use meridian_model::{Key, Name, ValueRef};
+use meridian_model::{Key, Mark, Name, ValueRef};
 
 use crate::Result;
 use crate::archive::blob_store::BlobStore;
@@ -20,7 +23,7 @@ use crate::archive::postings::GroupNumber;
 use crate::archive::read_ahead::ReadAhead;
 use crate::archive::write_buffer::WriteBuffer;
 
-/// No answer ever shows it, since a later survivor overwrites it.
+/// No answer ever shows it, since another survivor overwrites or beats it.
 const BLANK: ValueRef<'static> = ValueRef::Boolean(false);
 /// The memory of an entity and of an attribute in B-trees, beyond their names.
 const ENTITY_BYTES: usize = 512;
@@ -73,6 +76,15 @@ struct EntityWrites {
 struct AttributeWrites {
     first_value: Option<Slot>,
     last: Slot,
+    /// Only once a write has had a mark.
+    contest: Option<Box<Contest>>,
+}
+
+struct Contest {
+    /// The last write that could not lose.
+    last_certain: Option<Slot>,
+    winner: Slot,
+    mark: Option<Mark>,
 }
 
 impl Survivors {
@@ -93,11 +105,11 @@ impl Survivors {
         let KeyRange { end, entities, .. } = std::mem::take(&mut self.range);
         for EntityWrites { removal, attributes, .. } in entities.into_values() {
             removal.into_iter().for_each(|slot| self.kept.insert(slot));
-            for AttributeWrites { first_value, last } in attributes.into_values() {
+            for AttributeWrites { first_value, last, contest } in attributes.into_values() {
                 first_value.into_iter().for_each(|slot| self.blanked.insert(slot));
-                if removal < Some(last) {
-                    self.kept.insert(last);
-                }
+                let earlier = contest.map(|it| [it.last_certain, Some(it.winner)]);
+                let needed = earlier.into_iter().flatten().flatten().chain([last]);
+                needed.filter(|slot| removal < Some(*slot)).for_each(|slot| self.kept.insert(slot));
             }
         }
         (self.is_complete, self.range.first) = (end.is_none(), end.unwrap_or_default());
@@ -187,10 +199,23 @@ impl KeyRange {
         for (&(name, value), last) in row.changes.iter().zip(slots) {
             let writes = entity.attributes.entry(name.into()).or_insert_with(|| {
                 entity.bytes += ATTRIBUTE_BYTES + name.len();
-                AttributeWrites { first_value: None, last }
+                AttributeWrites { first_value: None, last, contest: None }
             });
-            *writes =
-                AttributeWrites { first_value: writes.first_value.or(value.and(Some(last))), last };
+            if writes.contest.is_none() && row.precedence.mark().is_some() {
+                entity.bytes += size_of::<Contest>();
+                let last_certain = Some(writes.last).filter(|earlier| *earlier != last);
+                writes.contest = Some(Contest { last_certain, winner: last, mark: None }.into());
+            }
+            if let Some(contest) = &mut writes.contest {
+                if entity.removal > Some(contest.winner) || row.precedence.replaces(contest.mark) {
+                    (contest.winner, contest.mark) = (last, row.precedence.mark());
+                }
+                if !row.precedence.may_lose() {
+                    contest.last_certain = Some(last);
+                }
+            }
+            (writes.first_value, writes.last) =
+                (writes.first_value.or(value.and(Some(last))), last);
         }
         self.bytes += entity.bytes;
     }

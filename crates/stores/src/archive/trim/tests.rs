@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 
 use meridian_model::query::{DigestFloors, Query, QueryAnswer, QueryError, VerifyId};
-use meridian_model::{Buckets, Date, LogTime, StoreKind, ValueRef, Write};
+use meridian_model::{Buckets, Date, LogTime, Mark, Precedence, StoreKind, ValueRef, Write};
 use meridian_protocol::records::FeedBatch;
 use rand::{RngExt, SeedableRng};
 use rand_pcg::Pcg64Mcg;
@@ -32,6 +32,7 @@ fn date(fold: u64) -> Date {
 
 struct Twins {
     rng: Pcg64Mcg,
+    has_marks: bool,
     disk: MemoryDisk,
     trimmed: Arc<dyn Store>,
     whole: Arc<dyn Store>,
@@ -46,7 +47,7 @@ impl Twins {
             (0..ENTITIES).step_by(3).map(|it| common::set(&key(it), "born", ValueRef::Integer(1)));
         let imported = BTreeMap::from_iter(imported.map(|write| (write.entity, write.changes)));
         [&trimmed, &whole].iter().for_each(|it| it.import(&imported, &0.into()).unwrap());
-        Self { rng: Pcg64Mcg::seed_from_u64(seed), disk, trimmed, whole }
+        Self { rng: Pcg64Mcg::seed_from_u64(seed), has_marks: false, disk, trimmed, whole }
     }
 
     /// Applies and saves one fold.
@@ -61,8 +62,14 @@ impl Twins {
                 rng.random_bool(0.4).then_some((name, value))
             };
             let changes = ["status", "carrier", "weight"].into_iter().filter_map(change).collect();
-            let write =
+            let mut write =
                 Write { entity: key(entity).into(), removed: rng.random_bool(0.1), changes };
+            if self.has_marks && rng.random_bool(0.9) {
+                let mark = Mark::new(fold.0 + rng.random_range(0..20)).unwrap();
+                let overrides = write.removed || rng.random_bool(0.1);
+                let precedence = if overrides { Precedence::Overrides } else { Precedence::Yields };
+                write.changes = write.changes.with_precedence(precedence(mark));
+            }
             common::entry(after + nth, vec![write])
         };
         let (entries, through) = ((1..=FOLD_ENTRIES).map(entry).collect(), after + FOLD_ENTRIES);
@@ -168,6 +175,29 @@ fn what_is_kept_is_exact_however_trims_meet_saves_and_restarts() {
             }
         }
         assert!(floor(&*twins.trimmed).0 > FOLD_ENTRIES * 30, "seed {seed}");
+    }
+}
+
+#[test]
+fn a_base_keeps_the_writes_that_won_and_those_that_cleared_a_mark() {
+    for (seed, retention) in (0..6).zip([Some(RETENTION), None].into_iter().cycle()) {
+        let mut twins = Twins { has_marks: true, ..Twins::new(seed) };
+        for _ in 0..3 {
+            twins.run_with(retention, 20);
+            let (based, whole) = (&*twins.trimmed, &*twins.whole);
+            assert_agrees_from_its_floor(based, whole);
+            assert!(assert_replays_alike(based, whole)[0] > Position::ZERO, "it has no base");
+            // The first writes may include one that the base has dropped, with a greater mark.
+            let newest = whole.applied().position;
+            for kind in [StoreKind::Kv, StoreKind::Index] {
+                let donors = [(whole, newest.0 / 3), (based, u64::MAX)];
+                let [mixed, right] = [&donors[..], &[(whole, u64::MAX)]].map(|donors| {
+                    replayed_from(kind, Tuning::default(), donors)
+                        .answer(newest, &Query::digest(newest))
+                });
+                assert_eq!(mixed, Ok(right.unwrap()), "{kind:?} of seed {seed}");
+            }
+        }
     }
 }
 

@@ -2,7 +2,7 @@
 
 use meridian_model::api::{Error, Reply};
 use meridian_model::query::{KeyFilter, Query, QueryAnswer};
-use meridian_model::{Cluster, Key, Name, Position, StoreKind};
+use meridian_model::{Cluster, Edition, Key, Name, Position, StoreKind};
 
 use super::{Leeway, Merged, Question};
 use crate::gateway::calls::Context;
@@ -16,6 +16,7 @@ pub(crate) struct Scan {
     pub after_attribute: Option<Name>,
     pub limit: u32,
     pub for_watch: bool,
+    pub marks: bool,
     /// Set while the archive is asked, because the key-value store keeps only these positions.
     pub kept: Option<(Position, Position)>,
 }
@@ -24,7 +25,12 @@ impl Scan {
     fn plan_for(&self, cluster: &Cluster, store: StoreKind) -> ShardParts {
         let (filter, after) = (self.filter.clone(), self.after.clone());
         let (after_attribute, limit) = (self.after_attribute.clone(), self.limit);
-        let query = Query::Scan { filter, after, after_attribute, limit };
+        // Until every node knows that query, no attribute can have a mark.
+        let query = if self.marks && cluster.editions().required >= Edition::THIRD {
+            Query::ScanWithMarks { filter, after, after_attribute, limit }
+        } else {
+            Query::Scan { filter, after, after_attribute, limit }
+        };
         plans::plan_filtered(cluster.serving(store), &self.filter, &query)
     }
 }

@@ -10,8 +10,8 @@ use std::collections::{BTreeMap, BTreeSet};
 use meridian_model::api::Error;
 use meridian_model::query::{CellRef, EntityState, Query, QueryAnswer};
 use meridian_model::{
-    Cluster, Conflict, FieldRef, Position, Read, Selection, Shard, StoreKind, Transaction, Value,
-    ValueRef, limits,
+    Cluster, Conflict, FieldRef, Marked, Position, Read, Selection, Shard, StoreKind, Transaction,
+    Value, ValueRef, limits,
 };
 use meridian_protocol::records::PreRead;
 use smallvec::SmallVec;
@@ -84,15 +84,15 @@ pub(super) fn gather(
     Ok(inputs.map(|inputs| PreRead { position, inputs, overtaken }))
 }
 
-fn inputs(transaction: &Transaction, found: &[EntityState]) -> Option<Vec<Option<Value>>> {
+fn inputs(transaction: &Transaction, found: &[EntityState]) -> Option<Vec<Marked<Value>>> {
     let fields = transaction.inputs();
     let (mut inputs, mut room) = (Vec::with_capacity(fields.len()), limits::REQUEST_BYTES);
     for (fields, state) in by_entity(&fields).zip(found) {
         let cells = NamedCells::of(state);
         for field in fields {
-            let value = cells.get(field.attribute).and_then(|(.., value)| value);
+            let (.., value, mark) = cells.get(field.attribute).unwrap_or_default();
             room = room.checked_sub(value.map_or(0, ValueRef::size))?;
-            inputs.push(value.map(ValueRef::to_owned));
+            inputs.push(Marked { value: value.map(ValueRef::to_owned), mark });
         }
     }
     Some(inputs)

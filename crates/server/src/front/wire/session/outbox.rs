@@ -170,7 +170,8 @@ pub(crate) fn weight(reply: &Reply) -> usize {
         }
         Reply::History { changes, .. } => changes.iter().map(|it| it.write.weight()).sum(),
         Reply::Events { entries, .. } => {
-            entries.iter().flat_map(|entry| &entry.writes).map(Write::weight).sum()
+            let values = entries.iter().flat_map(|entry| &entry.values).map(EntityState::weight);
+            entries.iter().flat_map(|entry| &entry.writes).map(Write::weight).chain(values).sum()
         }
         Reply::Transact(outcome @ (Outcome::Rejected { .. } | Outcome::Declined { .. })) => {
             codec::encoded_len(outcome).saturating_sub(OUTCOME_BYTES)
