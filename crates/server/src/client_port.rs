@@ -23,16 +23,15 @@ use crate::transport::Transport;
 pub(crate) struct ClientPort {
     listener: std::net::TcpListener,
     console: Router,
-    cores: usize,
     gateway: Option<Peer>,
     /// Dropping these closes every connection.
     acceptors: JoinSet<Infallible>,
 }
 
 impl ClientPort {
-    pub(crate) fn new(listener: TcpListener, console: Router, cores: usize) -> Result<Self> {
+    pub(crate) fn new(listener: TcpListener, console: Router) -> Result<Self> {
         let (listener, acceptors) = (listener.into_std()?, JoinSet::new());
-        Ok(Self { listener, console, cores, gateway: None, acceptors })
+        Ok(Self { listener, console, gateway: None, acceptors })
     }
 
     /// The acceptor threads share one listener. A connection stays on the thread that accepted it.
@@ -70,7 +69,7 @@ impl ClientPort {
             None => Authenticator::plain(&cluster.nodes()[index].api),
         };
         let authenticator = authenticator.with_memory_for_streams(queues.streams);
-        let acceptors = acceptors(cluster, index, self.cores);
+        let acceptors = acceptors(cluster, index);
         let max_clients = queues.clients / acceptors.len();
         for executor in acceptors {
             let runtime = local.threads.runtime(executor);

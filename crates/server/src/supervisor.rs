@@ -110,7 +110,7 @@ impl Supervisor {
             running: BTreeMap::new(),
             closing: Vec::new(),
             held_back,
-            clients: ClientPort::new(clients, console, cores)?,
+            clients: ClientPort::new(clients, console)?,
         };
         supervisor.start_roles(&resources)?;
         Ok(supervisor)

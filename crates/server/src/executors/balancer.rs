@@ -3,74 +3,113 @@
 //! A worker's roles share one thread, and so its wake-ups and its frames, while that thread has
 //! plenty of time. Well before it fills, roles move to their own threads: the gateway first, then
 //! the key-value stores, and then further stripes. They come back in the opposite order, once the
-//! load has been light for some seconds.
+//! load has been light for some seconds. By the same rule, a gateway whose own thread is nearly
+//! full lends its sessions to helper threads.
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
-use super::Executor;
+use meridian_model::Peer;
+
 use super::usage::ThreadUsage;
-use crate::transport::Transport;
+use super::{Executor, Executors, helpers};
+use crate::transport::{NodeLayout, Transport};
 
 /// The span over which load is measured. A sudden load waits about this long for each further thread.
 const WINDOW: Duration = Duration::from_millis(100);
-/// The shared thread gives up some roles when it is this busy.
-const SPLIT_AT: f64 = 0.6;
-/// It takes them back when the two threads together have been less busy than this, for so many
-/// windows in a row.
-const JOIN_BELOW: f64 = 0.5;
+/// The thread that the roles share gives some of them up when it is this busy.
+const ROLES_SPLIT_AT: f64 = 0.6;
+/// A gateway alone can be busier, since its work comes in small pieces.
+const SESSIONS_SPLIT_AT: f64 = 0.75;
+/// A thread takes work back when it and the other together have been this much less busy than that,
+/// for so many windows in a row.
+const MARGIN: f64 = 0.1;
 const CALM_WINDOWS: u32 = 30;
 
-#[derive(Default)]
+/// Spreads the work of one thread over some others, which come into use in a fixed order.
 struct Balancer {
-    /// How many of the node's other threads have their roles.
+    split_at: f64,
+    /// How many of the other threads are in use.
     apart: usize,
     calm_windows: u32,
+    usages: BTreeMap<Executor, ThreadUsage>,
 }
 
 impl Balancer {
-    /// Ends a window. `shared` is the load of the shared thread, and `others` has the load of each
-    /// other thread, in the order in which they come into use.
-    fn step(&mut self, shared: f64, others: &[f64]) {
+    fn new(split_at: f64) -> Self {
+        Self { split_at, apart: 0, calm_windows: 0, usages: BTreeMap::new() }
+    }
+
+    /// Ends a window, in which the first thread and the others had these loads.
+    fn step(&mut self, first: f64, others: &[f64]) {
         self.apart = self.apart.min(others.len());
-        let is_calm = others[..self.apart].last().is_some_and(|last| shared + last < JOIN_BELOW);
+        let fits = |last: &f64| first + last < self.split_at - MARGIN;
+        let is_calm = others[..self.apart].last().is_some_and(fits);
         self.calm_windows = if is_calm { self.calm_windows + 1 } else { 0 };
-        if shared >= SPLIT_AT && self.apart < others.len() {
+        if first >= self.split_at && self.apart < others.len() {
             self.apart += 1;
         } else if self.calm_windows == CALM_WINDOWS {
             (self.apart, self.calm_windows) = (self.apart - 1, 0);
         }
     }
-}
 
-/// Moves this node's roles between its threads, for as long as the node runs.
-pub(crate) async fn balance(transport: Arc<Transport>) {
-    let (local, mut balancer) = (&transport.local, Balancer::default());
-    let mut usages = std::collections::BTreeMap::<Executor, ThreadUsage>::new();
-    loop {
-        tokio::time::sleep(WINDOW).await;
-        let layout = local.layout.load_full();
-        let movable = || layout.local_placements().filter(|it| it.own != it.shared);
-        let Some(shared) = movable().map(|it| it.shared).next() else { continue };
-        let mut others = Vec::from_iter(movable().map(|it| it.own));
-        others.sort_by_key(|it| (matches!(it, Executor::Stripes(_)), *it));
-        others.dedup();
-
+    /// Measures the threads' loads, and ends a window.
+    async fn review(&mut self, threads: &Executors, first: Executor, others: &[Executor]) {
         // A thread that is not in use has no load, and is neither started nor woken to say so.
         let mut loads = vec![0.0; 1 + others.len()];
-        let in_use = [shared].into_iter().chain(others.iter().copied().take(balancer.apart));
+        let in_use = [first].into_iter().chain(others.iter().copied().take(self.apart));
         for (executor, load) in in_use.zip(&mut loads) {
-            let reading = local.threads.runtime(executor).spawn(async { ThreadUsage::read() });
+            let reading = threads.runtime(executor).spawn(async { ThreadUsage::read() });
             let Ok(usage) = reading.await else { return };
-            *load = usages.insert(executor, usage).map_or(0.0, |before| usage.load_since(before));
+            let before = self.usages.insert(executor, usage);
+            *load = before.map_or(0.0, |before| usage.load_since(before));
         }
-        let before = balancer.apart;
-        balancer.step(loads[0], &loads[1..]);
-        if balancer.apart != before {
-            tracing::debug!(threads = 1 + balancer.apart, ?loads, "the roles have changed threads");
+        let before = self.apart;
+        self.step(loads[0], &loads[1..]);
+        if self.apart != before {
+            let (thread, others) = (first.name(), self.apart);
+            tracing::debug!(thread, others, ?loads, "a thread's work is spread anew");
         }
-        movable().for_each(|it| it.set_apart(others[..balancer.apart].contains(&it.own)));
     }
+}
+
+/// Moves this node's work between its threads, for as long as the node runs.
+pub(crate) async fn balance(transport: Arc<Transport>) {
+    let threads = &transport.local.threads;
+    let [mut roles, mut sessions] = [ROLES_SPLIT_AT, SESSIONS_SPLIT_AT].map(Balancer::new);
+    loop {
+        tokio::time::sleep(WINDOW).await;
+        let layout = transport.local.layout.load_full();
+        let movable = || layout.local_placements().filter(|it| it.own != it.shared);
+        if let Some(shared) = movable().map(|it| it.shared).next() {
+            let mut others = Vec::from_iter(movable().map(|it| it.own));
+            others.sort_by_key(|it| (matches!(it, Executor::Stripes(_)), *it));
+            others.dedup();
+            // The gateway would bring back more than its own thread's load.
+            if sessions.apart > 0 && roles.apart == 1 {
+                roles.calm_windows = 0;
+            }
+            roles.review(threads, shared, &others).await;
+            movable().for_each(|it| {
+                it.set_apart(others.iter().take(roles.apart).any(|own| *own == it.own))
+            });
+        }
+        match helpers_of_a_lone_gateway(&layout) {
+            helpers if helpers.is_empty() => sessions = Balancer::new(SESSIONS_SPLIT_AT),
+            helpers => sessions.review(threads, Executor::MAIN, &helpers).await,
+        }
+        threads.helpers_in_use.store(sessions.apart, Relaxed);
+    }
+}
+
+/// None unless the node has a gateway, which is on its own thread.
+fn helpers_of_a_lone_gateway(layout: &NodeLayout) -> Vec<Executor> {
+    let gateway = layout.inboxes.keys().find(|it| matches!(it, Peer::Gateway { .. }));
+    let place = gateway.and_then(|it| layout.placement(*it)).filter(|it| it.thread() == it.own);
+    let count = place.map_or(0, |it| helpers(&layout.cluster, it.host));
+    (0..count).map(Executor::helper).collect()
 }
 
 #[cfg(test)]
@@ -89,7 +128,7 @@ mod tests {
 
     #[test]
     fn a_worker_takes_only_as_many_threads_as_its_load_needs() {
-        let threads = |work| threads_after(&mut Balancer::default(), 1_000, work);
+        let threads = |work| threads_after(&mut Balancer::new(ROLES_SPLIT_AT), 1_000, work);
         assert_eq!(threads([0.1, 0.3, 0.15]), 1);
         assert_eq!(threads([0.2, 0.4, 0.3]), 2);
         assert_eq!(threads([0.4, 0.7, 0.5]), 3);
@@ -98,7 +137,7 @@ mod tests {
 
     #[test]
     fn a_burst_gets_its_threads_at_once_and_keeps_them_through_a_lull() {
-        let (mut balancer, light, heavy) = (Balancer::default(), [0.05; 3], [0.5; 3]);
+        let (mut balancer, light, heavy) = (Balancer::new(ROLES_SPLIT_AT), [0.05; 3], [0.5; 3]);
         assert_eq!(threads_after(&mut balancer, 2, heavy), 3);
         for _ in 0..10 {
             assert_eq!(threads_after(&mut balancer, CALM_WINDOWS - 1, light), 3);

@@ -13,7 +13,8 @@ pub(crate) mod usage;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::io;
-use std::sync::Mutex;
+use std::sync::atomic::AtomicUsize;
+use std::sync::{LazyLock, Mutex};
 use std::time::Duration;
 
 use meridian_model::{Cluster, Peer, StoreKind};
@@ -23,13 +24,14 @@ use tokio::runtime::{Builder, Handle, Runtime};
 
 use self::coalescer::WakeCoalescer;
 use crate::lock;
+use crate::resources::machine_cores;
 
 /// The rounds of [`WakeCoalescer`]. A transaction waits half a round on average each time that it
 /// crosses a busy executor: four times at its gateway, and once at a key-value store.
 const ROUND: Duration = Duration::from_millis(1);
 /// The round of a node that has only one core for a hub and its other roles.
 const ROUND_BESIDE_A_HUB: Duration = Duration::from_micros(500);
-/// The gateway's own thread saturates before this many helper threads serve its HTTP and gRPC.
+/// The gateway's own thread saturates before this many helper threads do its socket IO.
 const MOST_HELPERS: usize = 8;
 /// With more helpers than this, they accept the connections, which takes HTTP and gRPC off the
 /// gateway's thread. With fewer, the extra wake-ups would cost more than that saves.
@@ -37,7 +39,7 @@ const FEW_HELPERS: usize = 2;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub(crate) enum Executor {
-    /// HTTP and gRPC. The first also runs a busy gateway; and on a single core, every role except
+    /// Clients' connections. The first also runs a busy gateway; and on a single core, every role except
     /// a hub that has the node to itself.
     Front(usize),
     Hub,
@@ -58,6 +60,11 @@ impl Default for Executor {
 impl Executor {
     /// The thread that started the node.
     pub(crate) const MAIN: Self = Self::Front(0);
+
+    /// One of a gateway's [`helpers`].
+    pub(crate) fn helper(nth: usize) -> Self {
+        Self::Front(1 + nth)
+    }
 
     /// Assigns the roles of one node at full load. Each kind of work gets an equal share of its
     /// cores.
@@ -133,12 +140,15 @@ fn kinds_of_work(roles: &[Peer]) -> usize {
 pub(crate) struct Executors {
     started: Mutex<BTreeMap<Executor, Handle>>,
     round: Duration,
+    /// How many of its [`helpers`] the gateway should lend a table of sessions to.
+    pub(crate) helpers_in_use: AtomicUsize,
 }
 
 impl Executors {
     /// Call it on the main executor's runtime.
     pub(crate) fn start(round: Duration) -> Self {
-        Self { started: BTreeMap::from([(Executor::MAIN, Handle::current())]).into(), round }
+        let started = BTreeMap::from([(Executor::MAIN, Handle::current())]).into();
+        Self { started, round, helpers_in_use: 0.into() }
     }
 
     pub(crate) fn runtime(&self, executor: Executor) -> Handle {
@@ -151,16 +161,23 @@ impl Executors {
 }
 
 /// The executors that accept clients' connections.
-pub(crate) fn acceptors(cluster: &Cluster, host: usize, cores: usize) -> Vec<Executor> {
-    match helpers(&Vec::from_iter(cluster.hosted_by(host)), cores) {
+pub(crate) fn acceptors(cluster: &Cluster, host: usize) -> Vec<Executor> {
+    match helpers(cluster, host) {
         0..=FEW_HELPERS => vec![Executor::MAIN],
-        many => (1..=many).map(Executor::Front).collect(),
+        many => (0..many).map(Executor::helper).collect(),
     }
 }
 
-/// How many threads may serve a gateway's HTTP and gRPC beside these roles.
-fn helpers(roles: &[Peer], cores: usize) -> usize {
-    cores.div_ceil(kinds_of_work(roles)).min(cores / 2).min(MOST_HELPERS)
+/// How many further threads may do the socket IO of this node's gateway.
+pub(crate) fn helpers(cluster: &Cluster, host: usize) -> usize {
+    let (cores, roles) = (usable_cores(cluster, host), Vec::from_iter(cluster.hosted_by(host)));
+    cores.div_ceil(kinds_of_work(&roles)).min(cores / 2).min(MOST_HELPERS)
+}
+
+/// The cores that this node plans on, if its machine has so many.
+pub(crate) fn usable_cores(cluster: &Cluster, host: usize) -> usize {
+    static MACHINE: LazyLock<usize> = LazyLock::new(machine_cores);
+    cluster.nodes()[host].cores.map_or(usize::MAX, usize::from).clamp(1, *MACHINE)
 }
 
 /// Runs a runtime on a new thread, until the process exits.

@@ -61,7 +61,7 @@ pub(super) trait HostedRole: Send + Sized + 'static {
     fn dispatch(&mut self) {}
 
     /// Whether it has input besides its inbox that the last iteration had no time for.
-    fn is_behind(&self) -> bool {
+    fn is_behind(&mut self) -> bool {
         false
     }
 

@@ -34,7 +34,7 @@ pub(crate) struct LocalNode {
     pub(super) started: Instant,
     pub(crate) keyring: Option<Arc<Keyring>>,
     pub(crate) agent: Inbox,
-    pub(crate) threads: Executors,
+    pub(crate) threads: Arc<Executors>,
     pub(super) receiving: BufferPool,
     pub(super) traffic: TransportMetrics,
 }

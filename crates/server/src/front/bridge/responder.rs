@@ -15,7 +15,7 @@ use crate::front::bridge::memory::{CallCharge, MemoryBudget, ResponseCharge};
 use crate::front::bridge::multi_write::MultiWrite;
 use crate::front::net::idle::IdleState;
 use crate::front::wire::errors::CallResult;
-use crate::front::wire::session::table::mailbox::RowId;
+use crate::front::wire::session::table::mailbox::RowAddress;
 use crate::front::wire::session::{SessionAddress, outbox};
 
 /// What a call is charged on top of its size. It also covers an answer of up to this size.
@@ -144,10 +144,13 @@ impl Responder {
     }
 
     /// Like [`Self::send`], but an answer for a row of the table is returned, with its tag.
-    pub(crate) fn send_unless_to_row(self, answer: CallResult) -> Option<(RowId, u64, CallResult)> {
+    pub(crate) fn send_unless_to_row(
+        self,
+        answer: CallResult,
+    ) -> Option<(Arc<RowAddress>, u64, CallResult)> {
         self.finish(answer, |caller, answer| match caller {
             ResponseTarget::Session { session: SessionAddress::Row(row), tag } => {
-                Some((row.id, tag, answer))
+                Some((row, tag, answer))
             }
             other => {
                 other.answer(answer);

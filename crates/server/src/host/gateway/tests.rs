@@ -18,7 +18,8 @@ const EAST: Region = Region(0);
 fn hosted_gateway(cluster: &Arc<Cluster>) -> HostedGateway {
     let (me, now) = (Peer::Gateway { region: EAST, number: 0 }, Instant::ZERO);
     HostedGateway {
-        sessions: SessionTable::new().unwrap(),
+        sessions: SessionTables::new(1, Arc::new(drop::<GatewayJob>)).unwrap(),
+        threads: Executors::start(Duration::ZERO).into(),
         calls: GatewayCalls {
             role: meridian_roles::gateway::Gateway::new(cluster.clone(), me, BootId(1), now),
             callers: UnorderedMap::default(),

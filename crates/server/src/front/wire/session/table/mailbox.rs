@@ -7,10 +7,11 @@ use std::task::{Context, Poll, Waker};
 
 use super::row::{DecodedFrame, OutgoingMessage};
 use crate::front::wire::errors::CallResult;
+use crate::front::wire::session::upgrade::NewSession;
 use crate::lock;
 
 /// No two rows of a table ever have the same one.
-pub(crate) type RowId = usize;
+pub(super) type RowId = usize;
 
 pub(super) enum Delivery {
     /// With its request's tag.
@@ -27,21 +28,36 @@ pub(super) struct Mailbox(Mutex<MailboxState>);
 #[derive(Default)]
 struct MailboxState {
     deliveries: Vec<(RowId, Delivery)>,
+    arrivals: Vec<NewSession>,
     /// Set only between the table's turns.
     waker: Option<Waker>,
 }
 
 impl Mailbox {
-    /// Swaps the deliveries with an empty list, so that neither side allocates.
-    pub(super) fn take(&self, empty: &mut Vec<(RowId, Delivery)>) {
+    pub(super) fn open(&self, session: NewSession) {
+        self.add(|state| state.arrivals.push(session));
+    }
+
+    fn add(&self, add: impl FnOnce(&mut MailboxState)) {
+        let mut state = lock(&self.0);
+        add(&mut state);
+        let waker = state.waker.take();
+        drop(state);
+        waker.into_iter().for_each(Waker::wake);
+    }
+
+    /// Swaps the deliveries with an empty list, so that neither side allocates. Returns the
+    /// sessions that have arrived.
+    pub(super) fn take(&self, empty: &mut Vec<(RowId, Delivery)>) -> Vec<NewSession> {
         let mut state = lock(&self.0);
         state.waker = None;
         std::mem::swap(&mut state.deliveries, empty);
+        std::mem::take(&mut state.arrivals)
     }
 
     pub(super) fn poll_filled(&self, context: &Context<'_>) -> Poll<()> {
         let mut state = lock(&self.0);
-        if !state.deliveries.is_empty() {
+        if !state.deliveries.is_empty() || !state.arrivals.is_empty() {
             return Poll::Ready(());
         }
         state.waker = Some(context.waker().clone());
@@ -50,7 +66,7 @@ impl Mailbox {
 }
 
 pub(crate) struct RowAddress {
-    pub(crate) id: RowId,
+    pub(super) id: RowId,
     mailbox: Arc<Mailbox>,
     is_closed: AtomicBool,
 }
@@ -76,14 +92,13 @@ impl RowAddress {
         self.is_closed.store(true, Relaxed);
     }
 
+    pub(super) fn is_in(&self, mailbox: &Arc<Mailbox>) -> bool {
+        Arc::ptr_eq(&self.mailbox, mailbox)
+    }
+
     pub(super) fn deliver(&self, delivery: Delivery) {
-        if self.is_closed() {
-            return;
+        if !self.is_closed() {
+            self.mailbox.add(|state| state.deliveries.push((self.id, delivery)));
         }
-        let mut state = lock(&self.mailbox.0);
-        state.deliveries.push((self.id, delivery));
-        let waker = state.waker.take();
-        drop(state);
-        waker.into_iter().for_each(Waker::wake);
     }
 }

@@ -2,11 +2,13 @@
 //!
 //! A turn [receives](SessionTable::receive) from the sockets that are ready and starts their calls,
 //! runs the gateway, and [sends](SessionTable::send) what it has answered. No task or other thread
-//! lies between, except to decode or encode a very large message.
+//! lies between, except to decode or encode a very large message, or while the gateway is so busy
+//! that it is [`lending`] the table to another thread.
 //!
 //! Receiving and sending each have a time slice in a turn, which the tenants share equally. What is
 //! left over waits for the next turn, after the thread's other tasks have run.
 
+pub(crate) mod lending;
 pub(crate) mod mailbox;
 mod row;
 
@@ -22,14 +24,11 @@ use meridian_flow::tenant::Turns;
 use mio::unix::SourceFd;
 use mio::{Events, Interest, Token};
 use tokio::net::unix::pipe;
-use tokio::sync::mpsc;
 
 use self::mailbox::{Delivery, Mailbox, RowAddress, RowId};
 use self::row::Row;
-use crate::front::bridge::responder::Responder;
-use crate::front::bridge::{Service, Submit};
+use crate::front::bridge::Submit;
 use crate::front::net::pacing::{HolderId, TIME_SLICE};
-use crate::front::wire::errors::CallResult;
 use crate::front::wire::session::upgrade::NewSession;
 
 /// The most that is read from a connection in one of its turns. A message that needs more is
@@ -38,7 +37,7 @@ const READ_BYTES: usize = 16 << 10;
 /// How many sockets one system call may report as ready.
 const EVENTS: usize = 1_024;
 
-pub(crate) struct SessionTable {
+struct SessionTable {
     sockets: mio::Poll,
     events: Events,
     /// Readable when `sockets` has events. It wakes the thread that it was made on.
@@ -62,7 +61,7 @@ enum Direction {
 
 impl SessionTable {
     /// Call it inside a runtime.
-    pub(crate) fn new() -> io::Result<Self> {
+    fn new() -> io::Result<Self> {
         let sockets = mio::Poll::new()?;
         Ok(Self {
             readiness: watch(&sockets)?,
@@ -78,7 +77,7 @@ impl SessionTable {
         })
     }
 
-    pub(crate) fn add(&mut self, session: NewSession) {
+    fn add(&mut self, session: NewSession) {
         self.last_row += 1;
         let (id, socket) = (self.last_row, session.stream.socket().as_raw_fd());
         let both = Interest::READABLE | Interest::WRITABLE;
@@ -91,32 +90,25 @@ impl SessionTable {
     }
 
     /// Reads the requests that have arrived, and gives their calls and pings to `submit`.
-    pub(crate) fn receive(&mut self, submit: Submit<'_>) {
+    fn receive(&mut self, submit: Submit<'_>) {
         self.take_events();
         self.take_mail();
         self.serve(Direction::Receiving, submit);
     }
 
-    /// Like [`Responder::send`]. An answer to one of this table's sessions goes straight to its row.
-    pub(crate) fn answer(&mut self, responder: Responder, answer: CallResult) {
-        if let Some((id, tag, answer)) = responder.send_unless_to_row(answer) {
-            self.change(id, |row| row.take(Delivery::Answer(tag, answer)));
-        }
-    }
-
     /// Writes the answers that are waiting.
-    pub(crate) fn send(&mut self) {
+    fn send(&mut self) {
         self.take_mail();
         self.serve(Direction::Sending, &mut |_| unreachable!("sending starts no call"));
     }
 
     /// Whether the last turn has left work over.
-    pub(crate) fn is_behind(&self) -> bool {
+    fn is_behind(&self) -> bool {
         self.turns.iter().any(|turns| !turns.is_empty())
     }
 
     /// Waits for a socket to be ready, or for something from another thread.
-    pub(crate) fn poll_news(&mut self, context: &mut Context<'_>) -> Poll<()> {
+    fn poll_news(&mut self, context: &mut Context<'_>) -> Poll<()> {
         match self.readiness.0.poll_read_ready(context) {
             Poll::Ready(_) => Poll::Ready(()),
             Poll::Pending => self.mailbox.poll_filled(context),
@@ -146,7 +138,7 @@ impl SessionTable {
     }
 
     fn take_mail(&mut self) {
-        self.mailbox.take(&mut self.delivered);
+        self.mailbox.take(&mut self.delivered).into_iter().for_each(|session| self.add(session));
         for (id, delivery) in self.delivered.drain(..) {
             change(&mut self.rows, &mut self.turns, id, |row| row.take(delivery));
         }
@@ -207,25 +199,4 @@ fn change(
 fn watch(sockets: &mio::Poll) -> io::Result<(pipe::Receiver, ThreadId)> {
     let descriptor = sockets.registry().as_fd().try_clone_to_owned()?;
     Ok((pipe::Receiver::from_owned_fd_unchecked(descriptor)?, thread::current().id()))
-}
-
-/// Serves sessions in a task of their own, for a `service` that has no turn to serve them in.
-pub(crate) async fn serve_for(
-    service: Arc<dyn Service>,
-    mut arrivals: mpsc::UnboundedReceiver<NewSession>,
-) -> io::Result<()> {
-    let mut table = SessionTable::new()?;
-    loop {
-        tokio::select! {
-            arrival = arrivals.recv() => match arrival {
-                Some(session) => table.add(session),
-                None => return Ok(()),
-            },
-            () = std::future::ready(()), if table.is_behind() => {}
-            () = std::future::poll_fn(|context| table.poll_news(context)) => {}
-        }
-        table.receive(&mut |job| service.submit(job));
-        table.send();
-        tokio::task::yield_now().await;
-    }
 }
