@@ -1,4 +1,4 @@
-"""Builds the Java client once, for all the tests and all the test processes that need it.
+"""Builds the Java client and the Kafka connector once, for all the test processes that need them.
 
 Maven works on a copy of the sources, and installs the jar in a repository of this checkout's own.
 """
@@ -13,30 +13,44 @@ from pathlib import Path
 from harness import ROOT
 from tools import TOOLS, maven, output
 
-SOURCES, BUILD = ROOT / "clients/java", TOOLS / "java"
-
 
 def mvn(*arguments: str, cwd: Path) -> str:
     repository = f"-Dmaven.repo.local={TOOLS / 'maven'}"
     return output(maven(), "-B", "-ntp", repository, *arguments, cwd=cwd)
 
 
-@cache
-def built() -> Path:
-    """The folder of the project, whose jar is installed and whose tests are compiled."""
-    digest = hashlib.sha256()
-    for file in [SOURCES / "pom.xml", *sorted(SOURCES.glob("src/**/*.java"))]:
+def build_once(sources: Path, build: Path, *goals: str, basis: bytes = b"") -> Path:
+    """Builds again if the sources or the basis have changed. Gives the build's marker file."""
+    digest = hashlib.sha256(basis)
+    for file in [sources / "pom.xml", *sorted(filter(Path.is_file, sources.glob("src/**/*")))]:
         digest.update(bytes(file) + file.read_bytes())
-    finished = BUILD / digest.hexdigest()
+    finished = build / digest.hexdigest()
     TOOLS.mkdir(parents=True, exist_ok=True)
     with (TOOLS / "java.lock").open("w") as lock:
         fcntl.flock(lock, fcntl.LOCK_EX)
         if not finished.exists():
-            shutil.rmtree(BUILD, ignore_errors=True)
-            shutil.copytree(SOURCES, BUILD, ignore=shutil.ignore_patterns("target"))
-            mvn("-DskipTests", "install", "dependency:copy-dependencies", cwd=BUILD)
+            shutil.rmtree(build, ignore_errors=True)
+            shutil.copytree(sources, build, ignore=shutil.ignore_patterns("target"))
+            mvn(*goals, "dependency:copy-dependencies", cwd=build)
             finished.touch()
-    return BUILD
+    return finished
+
+
+def build_client() -> Path:
+    return build_once(ROOT / "clients/java", TOOLS / "java", "-DskipTests", "install")
+
+
+@cache
+def built() -> Path:
+    """The folder of the project, whose jar is installed and whose tests are compiled."""
+    return build_client().parent
+
+
+@cache
+def built_connector() -> Path:
+    """The folder of the Kafka connector, which has its plugin and Kafka's own jars."""
+    sources, build = ROOT / "clients/kafka-connect", TOOLS / "kafka-connect"
+    return build_once(sources, build, "-DskipTests", "package", basis=bytes(build_client())).parent
 
 
 def java_command(main_class: str) -> list[str]:
@@ -54,4 +68,4 @@ def passes_junit(*selection: str, **env: str) -> None:
 
 
 if __name__ == "__main__":
-    print(built())
+    print(built(), built_connector())

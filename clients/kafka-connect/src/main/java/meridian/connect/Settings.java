@@ -1,0 +1,167 @@
+package meridian.connect;
+
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import meridian.client.At;
+import meridian.client.Cursor;
+import meridian.client.Filter;
+import meridian.client.Meridian;
+import meridian.client.MeridianBuilder;
+import org.apache.kafka.common.config.AbstractConfig;
+import org.apache.kafka.common.config.ConfigDef;
+import org.apache.kafka.common.config.ConfigDef.Importance;
+import org.apache.kafka.common.config.ConfigDef.Range;
+import org.apache.kafka.common.config.ConfigDef.Type;
+import org.apache.kafka.common.config.ConfigDef.ValidString;
+
+/** A connector's settings. The token's type is a password, so Kafka never prints it. */
+final class Settings extends AbstractConfig {
+  static final String GATEWAYS = "meridian.gateways";
+  static final String TOKEN = "meridian.token";
+  static final String CA = "meridian.ca";
+  static final String PREFIX = "meridian.prefix";
+  static final String SHARES = "meridian.shares";
+  static final String START = "meridian.start";
+  static final String RECORDS = "meridian.records";
+  static final String ON_GAP = "meridian.on.gap";
+  static final String TOPIC = "topic";
+  static final String PARTITIONS = "topic.partitions";
+
+  /** Each share takes a connection and two threads. */
+  static final int MOST_SHARES = 256;
+
+  /** A read of many entities at an old position, which the archive answers, can be slow. */
+  private static final Duration READ_TIMEOUT = Duration.ofSeconds(30);
+
+  static final ConfigDef DEFINITION =
+      new ConfigDef()
+          .define(
+              GATEWAYS,
+              Type.LIST,
+              ConfigDef.NO_DEFAULT_VALUE,
+              Importance.HIGH,
+              "A gateway or two of each region, nearest first, as URLs or host:port.")
+          .define(
+              TOPIC,
+              Type.STRING,
+              ConfigDef.NO_DEFAULT_VALUE,
+              Importance.HIGH,
+              "The topic to write to. Progress goes to the topic of this name plus \".progress\".")
+          .define(
+              TOKEN,
+              Type.PASSWORD,
+              null,
+              Importance.HIGH,
+              "For a secured cluster, a token that may read the prefix.")
+          .define(
+              CA,
+              Type.STRING,
+              null,
+              Importance.HIGH,
+              "For a secured cluster, the path of its ca.pem on every worker.")
+          .define(
+              PREFIX,
+              Type.STRING,
+              "",
+              Importance.MEDIUM,
+              "Only the entities whose keys start with this are copied. It cannot be changed later.")
+          .define(
+              SHARES,
+              Type.INT,
+              16,
+              Range.between(1, MOST_SHARES),
+              Importance.MEDIUM,
+              "How many shares the entities are divided into, which is the most tasks that can run."
+                  + " It cannot be changed later.")
+          .define(
+              START,
+              Type.STRING,
+              "snapshot",
+              ValidString.in("snapshot", "now"),
+              Importance.MEDIUM,
+              "Whether a new connector first copies the entities that exist, or only later writes.")
+          .define(
+              RECORDS,
+              Type.STRING,
+              "changes",
+              ValidString.in("changes", "state"),
+              Importance.MEDIUM,
+              "Whether a record has what a write changed, or the entity's whole state after it."
+                  + " Only a topic of states may be compacted. It cannot be changed later.")
+          .define(
+              ON_GAP,
+              Type.STRING,
+              "fail",
+              ValidString.in("fail", "snapshot"),
+              Importance.MEDIUM,
+              "What a task does if Meridian no longer has what comes next: it fails, or it sends a"
+                  + " gap record and a new snapshot.")
+          .define(
+              PARTITIONS,
+              Type.INT,
+              null,
+              Importance.LOW,
+              "The topic's number of partitions. It is needed to send a gap record to each of them.");
+
+  Settings(Map<String, String> properties) {
+    super(DEFINITION, properties, false);
+  }
+
+  String topic() {
+    return getString(TOPIC);
+  }
+
+  String progressTopic() {
+    return topic() + ".progress";
+  }
+
+  Optional<Integer> partitions() {
+    return Optional.ofNullable(getInt(PARTITIONS));
+  }
+
+  int shares() {
+    return getInt(SHARES);
+  }
+
+  Filter filter(int share) {
+    return Filter.prefix(getString(PREFIX)).share(share, shares());
+  }
+
+  Cursor start() {
+    return getString(START).equals("now") ? Cursor.now() : Cursor.snapshot();
+  }
+
+  boolean sendsState() {
+    return getString(RECORDS).equals("state");
+  }
+
+  boolean sendsSnapshotAfterGap() {
+    return getString(ON_GAP).equals("snapshot");
+  }
+
+  /** The settings that give a saved offset its meaning, and so can never change. */
+  String fixedPart() {
+    return String.join(
+        ", ",
+        List.of(TOPIC, PREFIX, SHARES, RECORDS).stream().map(it -> it + "=" + get(it)).toList());
+  }
+
+  /** Makes a client, which tries the gateways in order and learns of their regions' others. */
+  Meridian newClient() {
+    List<String> gateways = getList(GATEWAYS);
+    MeridianBuilder builder = Meridian.builder(gateways.get(0)).timeout(READ_TIMEOUT);
+    gateways.stream().skip(1).forEach(builder::otherRegion);
+    Optional.ofNullable(getString(CA)).map(Path::of).ifPresent(builder::trust);
+    Optional.ofNullable(getPassword(TOKEN)).ifPresent(token -> builder.token(token.value()));
+    return builder.build();
+  }
+
+  /** Asks for the log's present position, with a read that needs no more rights than the watch. */
+  long presentPosition(Meridian client) {
+    String key = getString(PREFIX).isEmpty() ? "-" : getString(PREFIX);
+    return client.read(At.recent(), List.of(key), "-").position();
+  }
+}

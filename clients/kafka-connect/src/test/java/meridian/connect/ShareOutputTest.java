@@ -1,0 +1,84 @@
+package meridian.connect;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertTrue;
+
+import java.time.Duration;
+import java.time.Instant;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import meridian.client.Cursor;
+import meridian.client.Event;
+import meridian.client.Value;
+import meridian.client.Write;
+import org.apache.kafka.clients.producer.internals.BuiltInPartitioner;
+import org.apache.kafka.connect.source.SourceRecord;
+import org.junit.jupiter.api.Test;
+
+class ShareOutputTest {
+  private final Handoff<Batch> batches = new Handoff<>(1 << 20, Batch::bytes);
+  private final ShareOutput output =
+      new ShareOutput(
+          3,
+          new Settings(Map.of(Settings.GATEWAYS, "unused", Settings.TOPIC, "crates")),
+          new Offset(Cursor.after(7), Instant.EPOCH),
+          batches);
+
+  private List<SourceRecord> recordsOf(Write... writes) throws InterruptedException {
+    var time = Optional.of(Instant.parse("2027-01-05T14:30:00Z"));
+    var id = Optional.of(new Event.Id("depot", -1));
+    output.sendChanges(new Event.Entry(8, time, "east", id, List.of(writes), Cursor.after(8)));
+    return batches.takeAll(Duration.ZERO).get(0).records();
+  }
+
+  private static Write writeOf(String key) {
+    return new Write(key, true, Map.of("kg", Value.of(1.0)), Set.of("note"));
+  }
+
+  @Test
+  void onlyAnEventsLastRecordMovesTheOffsetPastIt() throws InterruptedException {
+    List<SourceRecord> records = recordsOf(writeOf("a"), writeOf("b"));
+    assertEquals(
+        List.of("crates", "crates", "crates.progress"),
+        records.stream().map(SourceRecord::topic).toList());
+    assertEquals(
+        List.of(7L, 7L, 8L),
+        records.stream().map(it -> it.sourceOffset().get("position")).toList());
+  }
+
+  @Test
+  void timesAndIdsAndValuesKeepTheFormsOfTheApi() throws InterruptedException {
+    assertEquals(
+        """
+        {"kind":"write","share":3,"position":8,"time":"2027-01-05T14:30:00.000000Z",\
+        "origin":"east","id":{"client":"depot","sequence":18446744073709551615},\
+        "entity":"a","remove":true,"set":{"kg":1.0,"note":null}}\
+        """,
+        recordsOf(writeOf("a")).get(0).value());
+  }
+
+  @Test
+  void theLagIsTheAgeOfTheLastEntry() throws InterruptedException {
+    Instant anHourAgo = Instant.now().minusSeconds(3_600);
+    output.sendChanges(
+        new Event.Entry(
+            8, Optional.of(anHourAgo), "east", Optional.empty(), List.of(), Cursor.after(8)));
+    var lag = new Lag();
+    lag.advance(0, Instant.now());
+    lag.advance(3, batches.takeAll(Duration.ZERO).get(0).completeAt());
+    assertTrue(lag.seconds() >= 3_600 && lag.seconds() < 7_200);
+  }
+
+  @Test
+  void anEntityGoesToThePartitionThatKafkaWouldChoose() {
+    for (int number = 0; number < 2_000; number++) {
+      String key = "é".repeat(number % 3) + "crate/" + number;
+      assertEquals(
+          BuiltInPartitioner.partitionForKey(key.getBytes(UTF_8), 12),
+          ShareOutput.partitionOf(key, 12));
+    }
+  }
+}
