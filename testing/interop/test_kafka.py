@@ -14,7 +14,7 @@ from meridian import Client, remove, update
 
 from addresses import own_address
 from harness import Cluster, Process, eventually, settled
-from java_build import built_connector, mvn
+from java_build import built, built_connector, mvn
 from kafka_servers import CONSUMER, GUIDE, Json, Kafka, Topic, java, running_kafka
 from test_backup import meridian
 from test_docs import examples
@@ -52,6 +52,12 @@ def test_it_is_formatted_and_its_javadoc_is_sound_and_its_own_tests_pass() -> No
     """The build itself fails on any warning from the compiler."""
     goals = "spotless:check", "javadoc:javadoc-no-fork", "surefire:test", "-DfailIfNoTests"
     mvn(*goals, cwd=built_connector())
+
+
+def test_the_plugin_holds_this_checkouts_client() -> None:
+    [client] = built().glob("target/meridian-client-*.jar")
+    plugin = built_connector() / "target/plugins/meridian"
+    assert (plugin / client.name).read_bytes() == client.read_bytes()
 
 
 def test_the_guides_example_gives_the_records_that_it_shows(
