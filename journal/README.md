@@ -191,6 +191,7 @@ Triples are east / central / west, in ms. The least that physics allows a commit
 - [python-client](python-client.md): HTTP, and one set of rules for blocking and asyncio.
 - [python-connections](python-connections.md): each call borrows its own connection, from its event loop's pool.
 - [java-client](java-client.md): blocking HTTP on the caller's thread, and each call's time beside Go's.
+- [kafka-connector](kafka-connector.md): a Connect source on the Java client, and one task's rate.
 - [saved-ids](saved-ids.md): request ids that outlive a process.
 - [concurrent-bookmarks](concurrent-bookmarks.md): how a program with no library keeps its bookmarks.
 - [security](security.md): TLS, tokens and prefixes.

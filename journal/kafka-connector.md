@@ -1,0 +1,59 @@
+# Kafka: a Connect source on the Java client
+
+## The problem
+
+Freight back ends read Kafka, and there was no way into it. A bridge must neither lose nor repeat a write when it, Kafka or Meridian fails.
+
+## The options
+
+The first three were tried as prototypes before this was built.
+
+| way | finding |
+|---|---|
+| Gateways speak Kafka's protocol | It worked, but a Java consumer that was told its offset was gone jumped past 200 writes with no exception. Offsets made from positions make lag meaningless, and groups need a coordinator with state. |
+| A command, with `rdkafka` | It adds a C library and OpenSSL, and we would write the fencing, the offsets and the failover. (`rskafka` has no transactions.) |
+| **A Kafka Connect source** | Connect commits each offset in the same transaction as its records, and fences old tasks. No node or format changes. |
+
+## Decisions inside it
+
+- **Only an event's last record moves the offset past it.** If every record did, a worker whose transactions had been turned off could skip the rest of an entry. A task cannot tell that they are off.
+  The price is that a transform which drops that last record can cause repeats after a restart. Repeats were preferred to a loss.
+- **Lag needs a sample of the log's position.** An entry has a time, but `progress` has none, and its arrival proves nothing: it may have waited in a socket, or come from a watch that is far behind.
+  So an idle share reads the present position, and counts as complete at that moment once its watch has passed it. That costs one small read a second for each idle share.
+- **A gap goes to every partition,** so a task must be told how many there are. It then chooses partitions itself, by Kafka's hash. Otherwise a count that was too small would leave some consumers untold.
+- **Each share has two threads.** A watch blocks, so one thread reads ahead, and the other takes whatever has come. That makes batches for reading states, with no timer and no change to the client.
+
+## One task's rate
+
+`time_kafka.py meridian changes 40`, and the same with `state`. The load is a tenth of the peak's updates and transactions, with none of its reads: 149,631 attributes and 3,742 commits a second, which make about 40,000 records a second.
+The updates go 20 to a call, over 420,000 shipments, so the busiest shipment is busier than at the real peak. One task follows all 16 shares. The rate is that of a second connector, which catches up afterwards on 1.6 million records; it includes the task's start.
+
+**The machine was shared.** One Meridian node, the generator, the broker and the worker had eight cores between them, at a high priority, while the machine's 32 had a load of 130 to 220. Folders were in memory, and Kafka had one replica.
+Trust the processor time more than the rest. Each row is one run.
+
+| records | lag in seconds: median, most, last | records a second, catching up | µs of the worker for a record |
+|---|---|---|---|
+| changes | 0.1, 1.8, 0.1 | 67,800 | 38 |
+| changes | 2.6, 6.5, 0.2 | 71,000 | 34 |
+| states, by reads alone | 19.5, 38.3, 38.3 | 20,400 | 66 |
+| **states, by one read and then the writes** | 12.6, 15.7, 15.7 | 41,000 | 83 |
+| the same | 7.4, 9.2, 7.3 | 50,100 | 68 |
+
+**With changes, one task keeps up with a tenth of the peak,** on about one and a half cores. With states it is at its limit here: it fell behind, and did not make that up within the run. More tasks on more cores were not measured.
+[The Java client's entry](java-client.md#each-call-beside-gos) has each call's time beside Go's.
+
+### The wrong guess about states
+
+The first version applied no write itself. One read served a run of entries in which no entity was written twice, at the run's last position. The guess was that runs would be long.
+But a busy entity ends a run at each of its writes, so its share made a read for nearly every one, in turn, and fell behind almost as fast as time passed. [The patch](kafka-state-by-reads-alone.patch) brings that version back.
+Now a run has up to 1,000 entities. They are read at its first position, and its writes are applied to them.
+
+## What the tests catch
+
+`test_kafka_faults.py` compares each entity's records with a watch, in a topic of changes and a topic of states. It goes through a snapshot that is interrupted by killing both workers, a killed worker, a frozen worker, a killed broker, a reshard, and a cut with a backlog.
+Two runs committed 17,044 and 18,376 changes, and a `read_uncommitted` consumer saw 413 and 313 more, from aborted transactions.
+
+Two faults were planted, and each failed it: an offset that stayed one entry behind, which repeated a write; and a resumption three positions late, which skipped one.
+
+The first attempt at a test of gaps used a restored backup, and met `invalid` instead: a restored cluster refuses all of its source's bookmarks. The test now clears the bookmark where it needs a gap.
+The first attempt at timing met a real gap, since the connector had started before the benchmark's `/v1/import`. The task failed and said why.
