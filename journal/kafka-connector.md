@@ -28,18 +28,19 @@ The first three were tried as prototypes before this was built.
 `time_kafka.py meridian changes 40`, and the same with `state`. The load is a tenth of the peak's updates and transactions, with none of its reads: 149,631 attributes and 3,742 commits a second, which make about 40,000 records a second.
 The updates go 20 to a call, over 420,000 shipments, so the busiest shipment is busier than at the real peak. One task follows all 16 shares. The rate is that of a second connector, which catches up afterwards on 1.6 million records; it includes the task's start.
 
-**The machine was shared.** One Meridian node, the generator, the broker and the worker had eight cores between them, at a high priority, while the machine's 32 had a load of 130 to 220. Folders were in memory, and Kafka had one replica.
-Trust the processor time more than the rest. Each row is one run.
+**The machine was shared.** One Meridian node, the generator, the broker and the worker had eight cores between them, at a high priority, while the machine's 32 had a load of 100 to 220. Folders were in memory, and Kafka had one replica.
+Trust the processor time more than the rest. Each row is one run, and all but the third are from before polls were paced.
 
 | records | lag in seconds: median, most, last | records a second, catching up | µs of the worker for a record |
 |---|---|---|---|
 | changes | 0.1, 1.8, 0.1 | 67,800 | 38 |
 | changes | 2.6, 6.5, 0.2 | 71,000 | 34 |
+| changes, with at most ten polls a second, as now | 0.5, 7.3, 0.2 | 77,900 | 31 |
 | states, by reads alone | 19.5, 38.3, 38.3 | 20,400 | 66 |
 | **states, by one read and then the writes** | 12.6, 15.7, 15.7 | 41,000 | 83 |
 | the same | 7.4, 9.2, 7.3 | 50,100 | 68 |
 
-**With changes, one task keeps up with a tenth of the peak,** on about one and a half cores. With states it is at its limit here: it fell behind, and did not make that up within the run. More tasks on more cores were not measured.
+**With changes, one task keeps up with a tenth of the peak,** with under two cores for its worker. With states it is at its limit here: it fell behind, and did not make that up within the run. More tasks on more cores were not measured.
 [The Java client's entry](java-client.md#each-call-beside-gos) has each call's time beside Go's.
 
 ### The wrong guess about states
@@ -52,6 +53,8 @@ Now a run has up to 1,000 entities. They are read at its first position, and its
 
 `test_kafka_faults.py` compares each entity's records with a watch, in a topic of changes and a topic of states. It goes through a snapshot that is interrupted by killing both workers, a killed worker, a frozen worker, a killed broker, a reshard, and a cut with a backlog.
 Two runs committed 17,044 and 18,376 changes, and a `read_uncommitted` consumer saw 413 and 313 more, from aborted transactions.
+
+One run stalled, since [the broker left a transaction open](bugs/kafka-leaves-a-transaction-open.md).
 
 Two faults were planted, and each failed it: an offset that stayed one entry behind, which repeated a write; and a resumption three positions late, which skipped one.
 

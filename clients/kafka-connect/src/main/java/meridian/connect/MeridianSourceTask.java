@@ -6,6 +6,7 @@ import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.TimeUnit;
 import meridian.client.Cursor;
 import meridian.client.Meridian;
 import org.apache.kafka.common.metrics.Measurable;
@@ -31,11 +32,15 @@ public final class MeridianSourceTask extends SourceTask {
   /** Connect can stop or pause a task only between its polls. */
   private static final Duration POLL_WAIT = Duration.ofMillis(200);
 
+  /** Each poll is a Kafka transaction, and a trickle of writes should not make one for each. */
+  private static final Duration POLL_INTERVAL = Duration.ofMillis(100);
+
   private final Handoff<Batch> batches = new Handoff<>(MOST_BYTES, Batch::bytes);
   private final Lag lag = new Lag();
   private final List<Thread> threads = new ArrayList<>();
   private Meridian client;
   private List<Batch> lastPolled = List.of();
+  private long pollDueNanos = System.nanoTime();
 
   @Override
   public String version() {
@@ -85,7 +90,9 @@ public final class MeridianSourceTask extends SourceTask {
     // Connect polls again only once it has sent all that the last poll gave.
     lastPolled.forEach(batch -> lag.advance(batch.share(), batch.completeAt()));
     lag.warnIfLong();
+    TimeUnit.NANOSECONDS.sleep(pollDueNanos - System.nanoTime());
     lastPolled = batches.takeAll(POLL_WAIT);
+    pollDueNanos = System.nanoTime() + POLL_INTERVAL.toNanos();
     return lastPolled.stream().flatMap(batch -> batch.records().stream()).toList();
   }
 
