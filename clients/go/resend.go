@@ -31,6 +31,10 @@ const (
 	// This doubles each time that a region has failed a call, as it may only be far away.
 	probeTimeout   = 400 * time.Millisecond
 	probeDoublings = 4
+	// While the call's own region is closed, a probe that a cut has swallowed must not long outlast the heal.
+	probeDoublingsWhileClosed = 1
+	// A call that was held back is not sent with less time left, or it would likely end as unknown.
+	timeToAnswer = time.Second
 	// The most of a refusal's hint that is waited out before another gateway is tried.
 	briefRetryAfter = 100 * time.Millisecond
 	// A gateway's deadline is up to this much before the caller's, so that its answer comes in time.
@@ -74,6 +78,8 @@ type delivery struct {
 	// shedDeadline is half way there. A call that was shed is not tried again after it, since it would
 	// more likely run out of time than be served.
 	shedDeadline time.Time
+	// holdDeadline is when a call that is still held back is refused.
+	holdDeadline time.Time
 	failover     failover
 	// needsOpenRegion says that it is of a kind that a closed region refuses, or that one has refused it.
 	needsOpenRegion bool
@@ -101,21 +107,32 @@ func (c *call) deliver(ctx context.Context) *Error {
 	d := delivery{call: c, failover: failover{}, isSettling: c.isInDoubt(), why: "no gateway answered in time"}
 	d.deadline = deadline.Add(-min(margin, time.Until(deadline)/10))
 	d.shedDeadline = deadline.Add(-time.Until(deadline) / 2)
+	d.holdDeadline = deadline.Add(-min(timeToAnswer, time.Until(deadline)/2))
 	d.needsOpenRegion = c.parts != nil && !c.isRegional()
 	var wait time.Duration
 	for failures := 0; !c.isAnswered && d.final == nil; failures++ {
-		isLate := time.Until(d.deadline) <= wait || (d.wasShed && time.Until(d.shedDeadline) < wait)
-		if isLate || !sleep(ctx, wait) {
+		if time.Until(d.lastTry()) <= wait || !sleep(ctx, wait) {
 			return &Error{Code: ErrRefused, Message: cmp.Or(d.refusal, d.why), cause: cmp.Or(ctx.Err(), context.DeadlineExceeded)}
 		}
 		d.retryAfter, d.heldFor, d.wasShed = 0, 0, false
 		d.send(ctx)
 		if wait = pause(failures, d.retryAfter); d.heldFor > 0 {
-			sleep(ctx, min(d.heldFor, time.Until(d.deadline)))
+			sleep(ctx, min(d.heldFor, time.Until(d.holdDeadline)))
 			wait = 0
 		}
 	}
 	return d.final
+}
+
+// lastTry is the latest time for another send, after what became of the last one.
+func (d *delivery) lastTry() time.Time {
+	switch {
+	case d.heldFor > 0:
+		return d.holdDeadline
+	case d.wasShed:
+		return d.shedDeadline
+	}
+	return d.deadline
 }
 
 // target is where one send goes, and in whose name.
@@ -158,7 +175,11 @@ func (d *delivery) send(ctx context.Context) {
 		return
 	}
 	gateway, isDown := route.current()
-	to := target{route, gateway, d.client.credentials.Load(), probeTimeout << min(d.failover.rounds(route), probeDoublings), whileClosed}
+	doublings := min(d.failover.rounds(route), probeDoublings)
+	if whileClosed {
+		doublings = min(doublings, probeDoublingsWhileClosed)
+	}
+	to := target{route, gateway, d.client.credentials.Load(), probeTimeout << doublings, whileClosed}
 	if d.isInDoubt() && d.holder != to.credentials.holder {
 		d.final = &Error{Code: ErrForbidden, Message: "only the holder that first sent it can resend it"}
 		return

@@ -75,6 +75,29 @@ fn regional_acks_in_other_regions_are_checked_even_with_no_subscribers() {
     assert_fully_checked(&report);
 }
 
+/// The report of a run whose dispatchers fail over, while west has this fault for all three seconds.
+fn failing_over(fault: &str) -> Value {
+    let keys = "[transactions]\nfail_over = true\ndeadline_ms = 20_000";
+    let workload = WORKLOAD.split("[[bursts]]").next().unwrap().replace("[transactions]", keys);
+    let fault = format!("[[faults]]\nat_s = 0\nfor_s = 3\nkind = {fault:?}\ntarget = \"west\"");
+    pass(&(workload + &fault), &[])
+}
+
+#[test]
+fn dispatchers_of_a_dead_region_are_served_abroad_a_round_trip_away() {
+    let abroad = &failing_over("kill")["transactions"]["abroad"];
+    assert!(abroad["answered"]["west"].as_f64() > Some(0.0), "{abroad}");
+    assert!(abroad["cold_p50_ms"]["west"].as_f64() >= Some(80.0), "{abroad}");
+}
+
+#[test]
+fn dispatchers_of_a_cut_off_region_reach_no_other_until_the_heal() {
+    let report = failing_over("cut");
+    let waited = report["series"][1]["abroad_p99_ms"]["west"].as_f64();
+    assert!(!waited.is_some_and(|ms| 0.0 < ms && ms < 1_000.0), "{waited:?}");
+    assert!(report["faults"][0]["verdicts_again_s"].is_number());
+}
+
 #[test]
 fn a_secured_and_watched_local_cluster_passes_every_check() {
     assert_fully_checked(&pass(WORKLOAD, &["--secure", "--watched"]));

@@ -5,7 +5,7 @@ use std::time::{Duration, SystemTime};
 
 use meridian_model::api::{Call, CallRequest, Code, Error, IdempotencyKey, in_another_region};
 use meridian_model::shedding::Stage;
-use meridian_model::{Bookmark, Key, Position, RequestId, Stamp, limits};
+use meridian_model::{Bookmark, Key, Position, Region, RequestId, Stamp, limits};
 
 use crate::link::IdScope;
 use crate::lock;
@@ -23,6 +23,8 @@ pub struct PreparedRequest {
     pub(crate) sends: u32,
     /// The gateway that it was last sent to. For a plain write, that fixes the region.
     pub(crate) gateway: Option<Arc<str>>,
+    /// A bit for each of its [regions](Self::regions).
+    pub(crate) regions: u32,
     /// Some send may have taken effect.
     pub(crate) may_have_run: bool,
     /// Its latest delivery showed that no send of it, or of any of its writes, can still run.
@@ -55,6 +57,7 @@ impl From<CallRequest> for PreparedRequest {
             request,
             sends: 0,
             gateway: None,
+            regions: 0,
             may_have_run: false,
             is_final: false,
             look_after: None,
@@ -194,6 +197,18 @@ impl PreparedRequest {
     /// The address of the gateway that it was last sent to.
     pub fn gateway(&self) -> Option<&str> {
         self.gateway.as_deref()
+    }
+
+    /// The regions that it has been sent to, but for those that refused it. If it has taken effect,
+    /// it entered the log in one of these.
+    pub fn regions(&self) -> impl Iterator<Item = Region> + use<> {
+        let bits = self.regions;
+        (0..u32::BITS as u8).filter(move |at| bits >> at & 1 == 1).map(Region)
+    }
+
+    pub(crate) fn note_region(&mut self, scope: &IdScope) {
+        let region = scope.region.as_ref().and_then(|it| it.parse().ok());
+        self.regions |= region.and_then(|it| 1_u32.checked_shl(it)).unwrap_or(0);
     }
 
     /// Sets the time allowed for each call of [`Client::send`](crate::Client::send).

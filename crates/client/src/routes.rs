@@ -30,13 +30,15 @@ const PING_TIMEOUT: Duration = Duration::from_millis(200);
 const REDIAL_DELAY: Duration = Duration::from_millis(30);
 /// Both of those double while failures go on, this many times at most.
 const MAX_DOUBLINGS: u32 = 4;
+/// A dial that a cut has swallowed must not outlast the heal by much, while calls wait for it.
+const MAX_DOUBLINGS_ON_DETOUR: u32 = 2;
 /// A link that served for this long before it fell silent suggests a fault, and not overload.
 const STABLE_AGE: Duration = Duration::from_secs(10);
 /// A link that was opened because of a refusal is not left for another until it is this old, or a
 /// refusing region would have all its clients reconnecting without pause.
 const MIN_LINK_AGE: Duration = Duration::from_secs(1);
 /// The pause before a preferred gateway is tried again, since it may have been left for refusing.
-/// It doubles each time that the gateway stalls within this long of the client's return.
+/// It doubles each time that the client leaves again within [`STABLE_AGE`] of its return.
 const FAILBACK_DELAY: Duration = Duration::from_secs(3);
 /// An unused link to another region is closed after this long.
 const REMOTE_LINGER: Duration = Duration::from_secs(5);
@@ -77,7 +79,7 @@ struct RegionRoute {
     prefers_first: bool,
     /// While another gateway is in use, a link that is trying the preferred one.
     failback: Option<GatewayLink>,
-    /// Returns to the preferred gateway, in a row, that soon ended in a stall.
+    /// Returns to the preferred gateway, in a row, that soon ended in a stall or a refusal.
     failed_failbacks: u32,
     /// Links in a row that never came up.
     failures: u32,
@@ -216,6 +218,7 @@ impl RegionRoutes {
                 };
                 let leave = has_another && !route.refuge.is_some_and(is_new);
                 if leave {
+                    route.count_failback();
                     route.move_on();
                     route.refuge = Some((route.current, Instant::now()));
                 } else if has_another {
@@ -254,12 +257,7 @@ impl RegionRoutes {
     pub(crate) fn switch(&self, stalled: &GatewayLink, spare: GatewayLink) {
         let mut routes = lock(&self.0);
         let Some(route) = routes.iter_mut().find(|route| route.uses(stalled)) else { return };
-        if route.current == 0 {
-            let is_soon =
-                route.link.as_ref().is_some_and(|(_, since)| since.elapsed() < FAILBACK_DELAY);
-            route.failed_failbacks =
-                if is_soon { (route.failed_failbacks + 1).min(MAX_DOUBLINGS) } else { 0 };
-        }
+        route.count_failback();
         let chosen = route.gateways.iter().position(|gateway| gateway == spare.address());
         if let Some(chosen) = chosen {
             (route.current, route.link) = (chosen, Some((spare, Instant::now())));
@@ -352,6 +350,15 @@ impl RegionRoute {
         }
     }
 
+    /// Before the client leaves a gateway that has stalled or refused.
+    fn count_failback(&mut self) {
+        if self.current == 0 {
+            let is_soon = self.link.as_ref().is_some_and(|(_, since)| since.elapsed() < STABLE_AGE);
+            self.failed_failbacks =
+                if is_soon { (self.failed_failbacks + 1).min(MAX_DOUBLINGS) } else { 0 };
+        }
+    }
+
     fn move_on(&mut self) {
         self.link = None;
         self.current = (self.current + 1) % self.gateways.len();
@@ -361,9 +368,11 @@ impl RegionRoute {
     fn timing(&self, rounds: u32) -> LinkTiming {
         // Another region is further away.
         let doublings = rounds + self.silences + u32::from(!self.home);
+        let is_detour = !self.home && self.hold.is_some();
+        let most = if is_detour { MAX_DOUBLINGS_ON_DETOUR } else { MAX_DOUBLINGS };
         LinkTiming {
             delay: if rounds == 0 { Duration::ZERO } else { REDIAL_DELAY * (1 << (rounds - 1)) },
-            timeout: PING_TIMEOUT * (1 << doublings.min(MAX_DOUBLINGS)),
+            timeout: PING_TIMEOUT * (1 << doublings.min(most)),
             linger: (!self.home).then_some(REMOTE_LINGER),
         }
     }

@@ -108,6 +108,23 @@ async fn a_client_goes_to_another_region_once_that_can_be_reached_and_later_come
 }
 
 #[tokio::test]
+async fn a_request_lists_the_regions_that_may_have_run_it() {
+    for (at_home, expected) in [(Code::Unavailable, &[1][..]), (Code::Unknown, &[0, 1])] {
+        let (cluster, client) = start(|config| config).await;
+        cluster.set(EAST, GatewayBehaviour::Slow);
+        let mut prepared = client.prepare_write_if([], [update("e").set("n", 1)]);
+        let close = async {
+            cluster.until(|state| !state.held.is_empty()).await;
+            cluster.set(EAST, closed(LONG));
+            let held = cluster.state().held.remove(0);
+            held.responder.send(Err(api::Error::new(at_home, "cut off").region_wide()));
+        };
+        tokio::join!(client.send(&mut prepared), close).0.unwrap();
+        assert_eq!(Vec::from_iter(prepared.regions().map(|it| it.0)), expected);
+    }
+}
+
+#[tokio::test]
 async fn a_write_that_may_have_run_waits_for_its_closed_region() {
     let (cluster, client) = start(|config| config).await;
     cluster.set(EAST, GatewayBehaviour::Slow);

@@ -10,6 +10,7 @@ use meridian_model::api::{Call, CallResponse, Code, Error, Reply};
 use meridian_model::cluster::{NodeConfig, RoleName};
 use meridian_model::{Cluster, Region};
 
+use super::abroad::WaysAbroad;
 use crate::lock;
 
 /// For connecting, and for the calls that are not measured.
@@ -56,18 +57,23 @@ impl CallerFactory {
     pub(crate) fn new(
         cluster: &Cluster,
         nearest: Option<&PreferredGateway>,
+        abroad: &WaysAbroad,
         spool: &Spool,
         epoch: Instant,
         doomed: Vec<Region>,
     ) -> Self {
         let configs = |region| {
-            [Config::for_transactions, Config::for_cluster].map(|among| {
-                let config = among(cluster, region).home_only().timeout(TIMEOUT);
-                match nearest {
-                    Some(nearest) if nearest.region == region => config.prefer(&nearest.address),
-                    _ => config,
-                }
-            })
+            let [dispatchers, others] =
+                [Config::for_transactions, Config::for_cluster].map(|among| {
+                    let config = among(cluster, region).home_only().timeout(TIMEOUT);
+                    match nearest {
+                        Some(nearest) if nearest.region == region => {
+                            config.prefer(&nearest.address)
+                        }
+                        _ => config,
+                    }
+                });
+            [abroad.add_to(dispatchers, region), others]
         };
         Self {
             configs: cluster.regions().map(configs).collect(),
@@ -77,8 +83,7 @@ impl CallerFactory {
         }
     }
 
-    /// The caller stays in its region: nothing would delay its way to another, as a real network
-    /// would.
+    /// The caller stays in its region, unless it is a dispatcher that has [ways abroad](WaysAbroad).
     pub(crate) async fn connect(
         &self,
         label: &str,
@@ -106,6 +111,10 @@ pub(crate) struct RecordingClient {
 impl RecordingClient {
     pub(crate) fn number(&self) -> u32 {
         self.number
+    }
+
+    pub(crate) fn went_abroad(&self, request: &PreparedRequest) -> bool {
+        request.regions().any(|region| region != self.region)
     }
 
     /// Gives the call an id and the client's bookmark, and until `deadline` to be answered.
@@ -147,16 +156,25 @@ impl RecordingClient {
     ) -> Result<CallResponse, Error> {
         let sent = self.factory.now();
         let result = self.client.send(request).await;
-        lock(&self.factory.recorder).exchange(&Exchange {
+        let mut regions = request.regions();
+        let exchange = Exchange {
             client: self.number,
-            region: self.region,
+            region: regions.next().unwrap_or(self.region),
             sent,
             answered: self.factory.now(),
             call: &request.request().call,
             bookmark: request.request().bookmark.as_ref(),
             result: result.as_ref(),
             closing,
-        });
+        };
+        let mut recorder = lock(&self.factory.recorder);
+        recorder.exchange(&exchange);
+        // It may have entered the log in any of these, so no region's order binds it.
+        for region in regions.filter(|_| request.id().is_some()) {
+            let unknown = Error::new(Code::Unknown, "it was sent to several regions");
+            recorder.exchange(&Exchange { region, result: Err(&unknown), ..exchange });
+        }
+        drop(recorder);
         result
     }
 }

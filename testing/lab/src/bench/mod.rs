@@ -5,6 +5,7 @@
 //! data, offers that schedule, reads back the final state, and sums it all up in a [`report`].
 //! Several machines can share all of that.
 
+mod abroad;
 mod caller;
 mod faults;
 mod final_reads;

@@ -9,7 +9,8 @@ use meridian_checker::{CheckResources, EntitySample, Imported, Mesh, Setup, Spoo
 use meridian_freight::{EntityKind, Freight};
 use meridian_model::{Attributes, Changes, Cluster, Key, Name, Region, limits};
 
-use super::caller::PreferredGateway;
+use super::abroad::WaysAbroad;
+use super::caller::{DISPATCHER, PreferredGateway};
 use super::load::{ClientAssignment, SharedStats};
 use super::own_cluster::LocalSize;
 use super::progress::RunStage;
@@ -23,6 +24,8 @@ use crate::local::{FaultKind, LocalCluster};
 
 /// Open files that a run needs beside one for each client.
 const OTHER_FILES: u64 = 256;
+/// Those of a dispatcher that fails over: a link to two more regions, and a relay's two ends of each.
+const FILES_ABROAD: u64 = 6;
 /// That is about 4 GB, however many cores there are.
 const MOST_CHECKERS: usize = 16;
 const RECORD: &str = "record";
@@ -91,7 +94,15 @@ pub async fn run(plan: RunPlan, options: BenchOptions) -> Result<BenchReport> {
     let team = Team::form(rendezvous, region.as_deref(), &plan, &cluster, sample).await?;
     let most_workers = if local.is_some() { cores().div_ceil(2) } else { cores() };
     let assignment = ClientAssignment::new(&plan, &team, most_workers);
-    check_open_files(assignment.own.len() as u64 + plan.subscribers + plan.watchers)?;
+    let (abroad, files_abroad) = if plan.workload.transactions.fail_over {
+        let dispatchers = assignment.own.iter().filter(|(label, ..)| *label == DISPATCHER).count();
+        (WaysAbroad::open(&cluster, local.as_deref())?, FILES_ABROAD * dispatchers as u64)
+    } else {
+        Default::default()
+    };
+    check_open_files(
+        assignment.own.len() as u64 + files_abroad + plan.subscribers + plan.watchers,
+    )?;
 
     let spool = Spool::create(&dir.path().join(RECORD), sample);
     let spool = spool.context("cannot create the record")?;
@@ -102,6 +113,7 @@ pub async fn run(plan: RunPlan, options: BenchOptions) -> Result<BenchReport> {
         team: &team,
         spool: &spool,
         nearest: nearest.as_ref(),
+        abroad: &abroad,
         sample,
         watched: options.watched,
         epoch: Instant::now(),

@@ -14,6 +14,7 @@ use meridian_model::{Cluster, Position, codec};
 use meridian_server::Usage;
 use serde::{Deserialize, Serialize};
 
+use super::abroad::WaysAbroad;
 use super::caller::{CallerFactory, PreferredGateway, RecordingClient};
 use super::load::{ClientAssignment, LoadGenerator, SharedStats};
 use super::noise::{self, CoreThieves};
@@ -38,6 +39,7 @@ pub(crate) struct BenchRun<'a> {
     pub team: &'a Team,
     pub spool: &'a Spool,
     pub nearest: Option<&'a PreferredGateway>,
+    pub abroad: &'a WaysAbroad,
     pub sample: EntitySample,
     pub watched: bool,
     pub epoch: Instant,
@@ -130,7 +132,8 @@ impl BenchRun<'_> {
             Ok(FaultTarget::Region(region)) => Some(region),
             _ => None,
         });
-        CallerFactory::new(cluster, self.nearest, self.spool, self.epoch, doomed.collect())
+        let Self { nearest, abroad, spool, epoch, .. } = *self;
+        CallerFactory::new(cluster, nearest, abroad, spool, epoch, doomed.collect())
     }
 
     /// A caller in each of this machine's regions, for the calls that are not part of the load.

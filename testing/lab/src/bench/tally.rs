@@ -17,6 +17,9 @@ pub(crate) enum LatencyClass {
     Update,
     Cold,
     Hot,
+    /// Those whose dispatchers had to use another region.
+    ColdAbroad,
+    HotAbroad,
     Get,
     /// A get that follows its client's own write, and so may have to wait for that.
     OwnGet,
@@ -26,15 +29,25 @@ pub(crate) enum LatencyClass {
 
 impl LatencyClass {
     pub(crate) const READS: [Self; 4] = [Self::Get, Self::OwnGet, Self::Search, Self::History];
-    pub(crate) const NAMED: [(Self, &str); 7] = [
+    pub(crate) const NAMED: [(Self, &str); 9] = [
         (Self::Update, "updates"),
         (Self::Cold, "cold transactions"),
         (Self::Hot, "hot transactions"),
+        (Self::ColdAbroad, "cold transactions abroad"),
+        (Self::HotAbroad, "hot transactions abroad"),
         (Self::Get, "gets"),
         (Self::OwnGet, "gets after own writes"),
         (Self::Search, "searches"),
         (Self::History, "histories"),
     ];
+
+    pub(crate) fn abroad(self) -> Self {
+        match self {
+            Self::Cold => Self::ColdAbroad,
+            Self::Hot => Self::HotAbroad,
+            other => other,
+        }
+    }
 }
 
 /// How one operation ended.

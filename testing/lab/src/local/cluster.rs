@@ -12,14 +12,14 @@ use futures_util::future::join_all;
 use meridian_admin::{ClusterStatus, POLL, bootstrap};
 use meridian_api::trust::{Authority, Quota, Rights, Secrets};
 use meridian_model::cluster::{ClusterFile, Membership, NodeConfig};
-use meridian_model::{Cluster, Credentials, Key, Peer};
+use meridian_model::{Cluster, Credentials, Key, Peer, Region};
 use rand::SeedableRng;
 use rand_pcg::Pcg64Mcg;
 
 use super::machine::Machine;
 use super::process::NodeProcess;
-use super::relay::{Direction, RelayRoute};
-use super::{FaultKind, InjectedFault, folder_copy};
+use super::relay::{Direction, RelayRoute, WanRelay};
+use super::{FaultKind, InjectedFault, folder_copy, nodes_of};
 use crate::lock;
 
 /// The demo's regions. [`LocalOptions::new`] has their round trips.
@@ -338,6 +338,16 @@ impl LocalCluster {
         };
         let jobs: Vec<_> = nodes.iter().map(start).collect();
         join_all(jobs).await.into_iter().try_for_each(|job| job?)
+    }
+
+    /// A way from a client in one region to the gateway of a node in another. It is delayed and cut
+    /// just as the way from the region's first node is.
+    pub(crate) fn relay_for_clients(&self, from: Region, node: usize) -> Result<WanRelay> {
+        let dialler = nodes_of(&self.cluster, from).into_iter().next().context("it has no node")?;
+        let route =
+            lock(&self.machine(node).relay.routes).get(&self.machine(dialler).name).cloned();
+        let gateway = self.cluster.nodes()[node].api.parse()?;
+        Ok(WanRelay::for_clients(gateway, route.context("no relay lies between those regions")?)?)
     }
 
     /// The relay routes that carry traffic from the first node of each pair to the second: one for

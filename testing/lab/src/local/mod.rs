@@ -22,5 +22,6 @@ pub use fault_spec::{FaultKind, FaultSpec};
 pub use layout::{FEWEST_NODES, LocalLayout};
 pub use port::Port;
 pub use process::follow_parent;
+pub(crate) use relay::WanRelay;
 pub(crate) use target::nodes_of;
 pub use target::{FaultTarget, TargetRole};

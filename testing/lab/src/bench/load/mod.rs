@@ -5,6 +5,7 @@
 mod assignment;
 mod operation;
 mod reassign;
+mod resend_window;
 mod runners;
 mod stats;
 mod worker;

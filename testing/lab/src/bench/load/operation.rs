@@ -12,6 +12,7 @@ use rand::{RngExt, SeedableRng};
 use rand_pcg::Pcg64Mcg;
 use tokio::time::{sleep, sleep_until};
 
+use super::resend_window::ResendWindow;
 use super::{SHED, SharedStats};
 use crate::bench::caller::RecordingClient;
 use crate::bench::schedule::{Operation, ScheduledOperation};
@@ -93,11 +94,12 @@ impl WorkerContext {
 pub(super) struct WorkloadClient {
     caller: RecordingClient,
     last_written: Mutex<Option<FreightEntity>>,
+    resends: ResendWindow,
 }
 
 impl WorkloadClient {
     pub(super) fn new(caller: RecordingClient) -> Self {
-        Self { caller, last_written: Mutex::default() }
+        Self { caller, last_written: Mutex::default(), resends: ResendWindow::new() }
     }
 }
 
@@ -211,7 +213,11 @@ impl RunningOperation {
         if request.request().timeout.is_zero() {
             return Err("gave up");
         }
-        match self.client.caller.send(&mut request).await {
+        let answer = self.client.caller.send(&mut request).await;
+        if self.client.caller.went_abroad(&request) {
+            self.class = self.class.abroad();
+        }
+        match answer {
             Ok(response) => {
                 self.must_read_again = response.says_read_again();
                 self.follow_regional_ack(&request, &response.reply);
@@ -319,17 +325,30 @@ impl RunningOperation {
         let request = if is_at_risk { request.with_bookmark(None) } else { request };
         let mut request = request.with_timeout(limits::DEFAULT_TIMEOUT);
         let WorkerContext { plan, stats, .. } = &*self.context;
-        while !stats.has_given_up() {
-            sleep_until((stats.began() + plan.calm_from(stats.began().elapsed())).into()).await;
-            sleep(self.rng.random_range(RESEND_PAUSE)).await;
+        let until_calm =
+            || sleep_until((stats.began() + plan.calm_from(stats.began().elapsed())).into());
+        until_calm().await;
+        sleep(self.rng.random_range(RESEND_PAUSE)).await;
+        loop {
+            let place = self.client.resends.enter().await;
+            if stats.has_given_up() {
+                return stats.left_unsettled();
+            }
+            until_calm().await;
             let answer = self.client.caller.send(&mut request).await;
             match Settlement::of(answer.as_ref().map(|it| &it.reply).map_err(|it| it.code)) {
-                Settlement::Learned => return,
-                Settlement::Forgotten => return stats.was_forgotten(),
-                Settlement::StillUnknown => {}
+                Settlement::Learned => return place.widen(),
+                Settlement::Forgotten => {
+                    place.widen();
+                    return stats.was_forgotten();
+                }
+                Settlement::StillUnknown => {
+                    // It keeps its place meanwhile, so that the client as a whole slows down.
+                    sleep(self.rng.random_range(RESEND_PAUSE)).await;
+                    place.narrow();
+                }
             }
         }
-        stats.left_unsettled();
     }
 }
 

@@ -99,6 +99,18 @@ pub struct TransactionFigures {
     pub slot_taken_per_s: f64,
     pub cold: ColdFigures,
     pub hot: HotFigures,
+    pub abroad: AbroadFigures,
+}
+
+/// Of the transactions that used another region than their dispatcher's own, by the dispatcher's
+/// region. The cold and the hot figures leave these out.
+#[derive(Clone, Debug, Serialize)]
+pub struct AbroadFigures {
+    /// How many got a final answer.
+    pub answered: ByRegion,
+    pub cold_p50_ms: ByRegion,
+    pub cold_p99_ms: ByRegion,
+    pub hot_p99_ms: ByRegion,
 }
 
 #[derive(Clone, Debug, Serialize)]
@@ -245,8 +257,13 @@ impl ReportBuilder<'_> {
     }
 
     fn transactions(&self) -> TransactionFigures {
-        let classes = [LatencyClass::Cold, LatencyClass::Hot];
-        let [cold, hot] = classes.map(|class| self.tally.work(class, None));
+        let abroad = [LatencyClass::ColdAbroad, LatencyClass::HotAbroad];
+        let classes = [LatencyClass::Cold, LatencyClass::Hot, abroad[0], abroad[1]];
+        let works @ [cold, hot, ..] = classes.map(|class| self.tally.work(class, None));
+        let answered_abroad = |region| {
+            let all = abroad.map(|class| self.tally.latencies(class, Some(region)));
+            all.iter().map(|it| it.count() - it.failed()).sum::<u64>() as f64
+        };
         let offered = classes.map(|class| self.tally.latencies(class, None).count());
         let hot_share = |count: fn(WorkCounts) -> u64| {
             by_region(self.plan, |at| {
@@ -255,8 +272,8 @@ impl ReportBuilder<'_> {
         };
         TransactionFigures {
             offered_per_s: self.per_s(offered.iter().sum()),
-            commits_per_s: self.per_s(cold.commits + hot.commits),
-            slot_taken_per_s: self.per_s(cold.slot_taken + hot.slot_taken),
+            commits_per_s: self.per_s(works.iter().map(|it| it.commits).sum()),
+            slot_taken_per_s: self.per_s(works.iter().map(|it| it.slot_taken).sum()),
             cold: ColdFigures {
                 p50_ms: self.quantiles(LatencyClass::Cold, 0.5),
                 p99_ms: self.quantiles(LatencyClass::Cold, 0.99),
@@ -272,6 +289,12 @@ impl ReportBuilder<'_> {
                 commit_share: hot_share(|work| work.commits),
                 busiest_commit_share: hot_share(|work| work.busiest_commits),
                 hottest_commits_per_s: self.per_s(hot.hottest_commits),
+            },
+            abroad: AbroadFigures {
+                answered: by_region(self.plan, answered_abroad),
+                cold_p50_ms: self.quantiles(LatencyClass::ColdAbroad, 0.5),
+                cold_p99_ms: self.quantiles(LatencyClass::ColdAbroad, 0.99),
+                hot_p99_ms: self.quantiles(LatencyClass::HotAbroad, 0.99),
             },
         }
     }

@@ -43,6 +43,9 @@ pub struct FaultRecovery {
     pub entries_behind: u64,
     /// Infinite if that never happened.
     pub caught_up_s: f64,
+    /// If it took out a region: from its end until 99% of one second's cold transactions from there had
+    /// their final answers, at home or abroad. Infinite if that never happened.
+    pub verdicts_again_s: Option<f64>,
 }
 
 pub(super) fn assess(
@@ -106,10 +109,25 @@ pub(super) fn assess(
             cold_failed: stalls.failed(),
             backlog_entries: if cut_off { unmerged } else { entries_behind },
             entries_behind,
+            verdicts_again_s: (!episode.regions.is_empty())
+                .then(|| verdicts_again_s(episode, tally)),
             caught_up_s: current.map_or(f64::INFINITY, |at| (at - episode.span.end).as_secs_f64()),
         }
     };
     outages().zip(&current).map(assess).collect()
+}
+
+fn verdicts_again_s(episode: &FaultEpisode, tally: &LoadTally) -> f64 {
+    let first = seconds(episode.span.end..episode.span.end).start;
+    let seconds = tally.seconds.iter().enumerate().skip(first);
+    let answered_by = seconds.filter_map(|(at, second)| {
+        let groups = episode.regions.iter().flat_map(|region| {
+            [LatencyClass::Cold, LatencyClass::ColdAbroad].map(|class| (class, region.0.into()))
+        });
+        let cold: LatencyHistogram = groups.filter_map(|it| second.latencies.get(&it)).collect();
+        (cold.count() > 0).then(|| (at + 1) as f64 + cold.quantile_ms(0.99) / 1e3)
+    });
+    (answered_by.fold(f64::INFINITY, f64::min) - episode.span.end.as_secs_f64()).max(0.0)
 }
 
 /// The seconds that a span touches, and the one before, whose operations may still be waiting.

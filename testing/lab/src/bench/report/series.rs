@@ -30,6 +30,8 @@ pub struct SecondFigures {
     pub cold_p99_ms: ByRegion,
     pub cold_max_ms: ByRegion,
     pub hot_p99_ms: ByRegion,
+    /// Of the cold transactions that used another region than their dispatcher's own.
+    pub abroad_p99_ms: ByRegion,
     pub update_p50_ms: ByRegion,
     pub update_p99_ms: ByRegion,
     pub update_max_ms: ByRegion,
@@ -130,6 +132,7 @@ pub(super) fn second_figures(
             cold_p99_ms: quantiles(LatencyClass::Cold, 0.99),
             cold_max_ms: quantiles(LatencyClass::Cold, 1.0),
             hot_p99_ms: quantiles(LatencyClass::Hot, 0.99),
+            abroad_p99_ms: quantiles(LatencyClass::ColdAbroad, 0.99),
             update_p50_ms: quantiles(LatencyClass::Update, 0.5),
             update_p99_ms: quantiles(LatencyClass::Update, 0.99),
             get_p99_ms: quantiles(LatencyClass::Get, 0.99),

@@ -103,6 +103,10 @@ impl BenchReport {
         let Self { updates, transactions, reads, .. } = self;
         let regions = &self.run.regions;
         let width = regions.iter().map(String::len).fold(8, usize::max) + 2;
+        let abroad = &transactions.abroad;
+        let went_abroad = abroad.answered.values().any(|count| *count > 0.0);
+        let rows_abroad =
+            [("abroad p50", &abroad.cold_p50_ms), ("abroad p99", &abroad.cold_p99_ms)];
         let rows: [(&str, &ByRegion); 7] = [
             ("cold p50", &transactions.cold.p50_ms),
             ("cold p99", &transactions.cold.p99_ms),
@@ -114,7 +118,9 @@ impl BenchReport {
         ];
         write!(f, "{:14}", "latency, ms")?;
         regions.iter().try_for_each(|region| write!(f, "{region:>width$}"))?;
-        for (title, figures) in rows {
+        for (title, figures) in
+            rows.into_iter().chain(rows_abroad.into_iter().filter(|_| went_abroad))
+        {
             write!(f, "\n{title:14}")?;
             regions.iter().try_for_each(|it| write!(f, "{:>width$}", Figure(figures[it])))?;
         }
@@ -151,6 +157,15 @@ impl BenchReport {
             let unrejected = Figure(fault.longest_unrejected_ms);
             let (at, backlog) = (fault.at_s, fault.backlog_entries);
             writeln!(f, "{name:30}{at:>8}{stall:>18}{unrejected:>17}{backlog:>10}{caught_up:>13}")?;
+        }
+        for fault in &self.faults {
+            if let Some(after) = fault.verdicts_again_s.map(Figure) {
+                let name = format!("{} {}", fault.kind, fault.target);
+                writeln!(
+                    f,
+                    "seconds from the end of {name} until its dispatchers got verdicts: {after}"
+                )?;
+            }
         }
         writeln!(f)
     }

@@ -236,3 +236,19 @@ fn frames_are_summed_over_nodes_and_idle_time_over_machines() {
     let figures = counters::overhead(&cluster, &measured.samples);
     assert_eq!((figures.frames_per_s.round(), figures.idle_cores.round()), (2_000.0, 2.0));
 }
+
+#[test]
+fn transactions_that_went_abroad_are_reported_apart_and_end_the_wait_for_verdicts() {
+    let mut run = MadeUpRun::new(|_, now| now);
+    run.cut_west(10_000, 20_000);
+    run.cold(2, 5_000, Some(100), 0);
+    run.cold(2, 20_500, None, 0);
+    let abroad =
+        OperationSample { class: LatencyClass::ColdAbroad, ..cold(2, 21_500, Some(300), 0) };
+    run.measured.tally.record(&abroad);
+    let report = run.report_of(Default::default());
+    let TransactionFigures { abroad, cold, .. } = &report.transactions;
+    assert_eq!((abroad.answered["west"], abroad.answered["east"]), (1.0, 0.0));
+    assert_eq!((abroad.cold_p50_ms["west"].round(), cold.p50_ms["west"].round()), (300.0, 100.0));
+    assert!((2.25..2.35).contains(&report.faults[0].verdicts_again_s.unwrap()));
+}

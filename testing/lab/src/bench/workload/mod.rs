@@ -99,6 +99,9 @@ pub struct TransactionsSpec {
     /// The share of those given one that never send their transaction. They do not count as offered.
     #[serde(default)]
     pub vanishing_share: f64,
+    /// Dispatchers know the other regions' gateways, and use them while their own region is closed.
+    #[serde(default)]
+    pub fail_over: bool,
 }
 
 fn default_deadline_ms() -> f64 {

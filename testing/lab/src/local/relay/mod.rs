@@ -100,6 +100,22 @@ impl WanRelay {
         node: SocketAddr,
         routes: RelayRoutes,
     ) -> io::Result<Self> {
+        Self::spawn("relay", address, node, routes, None)
+    }
+
+    /// For clients, which send no hello. All their connections take this route.
+    pub(crate) fn for_clients(gateway: SocketAddr, route: Arc<RelayRoute>) -> io::Result<Self> {
+        let any_port = SocketAddr::new(gateway.ip(), 0);
+        Self::spawn("client-relay", any_port, gateway, RelayRoutes::new(), Some(route))
+    }
+
+    fn spawn(
+        thread: &str,
+        address: SocketAddr,
+        node: SocketAddr,
+        routes: RelayRoutes,
+        only_route: Option<Arc<RelayRoute>>,
+    ) -> io::Result<Self> {
         let mut listener = TcpListener::bind(address)?;
         let routes = Arc::new(Mutex::new(routes));
         let address = listener.local_addr()?;
@@ -110,6 +126,7 @@ impl WanRelay {
         let pump = Pump {
             node,
             routes: routes.clone(),
+            only_route,
             listener,
             poll,
             pipes: BTreeMap::new(),
@@ -119,7 +136,7 @@ impl WanRelay {
         };
         let stopped = Arc::clone(&stop);
         let thread =
-            thread::Builder::new().name("relay".into()).spawn(move || pump.run(&stopped))?;
+            thread::Builder::new().name(thread.into()).spawn(move || pump.run(&stopped))?;
         Ok(Self { address, routes, stop, waker, thread: Some(thread) })
     }
 }
@@ -136,6 +153,7 @@ impl Drop for WanRelay {
 struct Pump {
     node: SocketAddr,
     routes: Arc<Mutex<RelayRoutes>>,
+    only_route: Option<Arc<RelayRoute>>,
     listener: TcpListener,
     poll: Poll,
     /// The two ends of pipe `n` have the tokens `2n` and `2n + 1`.
@@ -202,7 +220,7 @@ impl Pump {
     fn join(&mut self, dialler: TcpStream) -> io::Result<()> {
         self.next_pipe += 1;
         let dialler = watch(&self.poll, dialler, Token(2 * self.next_pipe))?;
-        self.pipes.insert(self.next_pipe, Pipe::new(dialler));
+        self.pipes.insert(self.next_pipe, Pipe::new(dialler, self.only_route.as_ref()));
         Ok(())
     }
 

@@ -47,9 +47,19 @@ struct PipeEnd {
 }
 
 impl Pipe {
-    pub(super) fn new(dialler: TcpStream) -> Self {
+    /// Without a `route`, the dialler is a node, and its hello will name one.
+    pub(super) fn new(dialler: TcpStream, route: Option<&Arc<RelayRoute>>) -> Self {
         let ends = [Some(dialler), None].map(|socket| PipeEnd { socket, ..PipeEnd::default() });
-        Self { ends, route: None, hello: Vec::new(), connected: Instant::now(), broken: [false; 2] }
+        let (hello, connected, broken) = (Vec::new(), Instant::now(), [false; 2]);
+        let mut pipe = Self { ends, route: None, hello, connected, broken };
+        route.into_iter().for_each(|route| pipe.follow(route));
+        pipe
+    }
+
+    fn follow(&mut self, route: &Arc<RelayRoute>) {
+        // TCP's own handshake would have taken a round trip.
+        self.connected = Instant::now() + route.delay(0) + route.delay(1);
+        self.route = Some(Arc::clone(route));
     }
 
     pub(super) fn notice(&mut self, side: usize, event: &Event) {
@@ -119,10 +129,7 @@ impl Pipe {
             let Some(hello) = Hello::peek(&self.hello) else {
                 return if self.hello.len() < HELLO_BYTES { Ok(()) } else { Err(Closed) };
             };
-            let route = routes.get(&hello.from).ok_or(Closed)?;
-            // TCP's own handshake would have taken a round trip.
-            self.connected = Instant::now() + route.delay(0) + route.delay(1);
-            self.route = Some(Arc::clone(route));
+            self.follow(routes.get(&hello.from).ok_or(Closed)?);
             let bytes = std::mem::take(&mut self.hello);
             return self.launch(side, &bytes, routes);
         };

@@ -38,6 +38,12 @@ final class Delivery {
    */
   private static final Duration MARGIN = Duration.ofMillis(200);
 
+  /** A call that was held back is not sent with less time left, or it would likely be unknown. */
+  private static final Duration TIME_TO_ANSWER = Duration.ofSeconds(1);
+
+  /** A probe that a cut has swallowed must not long outlast the heal, while a call waits for it. */
+  private static final int PROBE_DOUBLINGS_WHILE_CLOSED = 1;
+
   /** A gateway answers within two minutes. */
   private static final Duration LONGEST_SEND = Duration.ofSeconds(125);
 
@@ -65,6 +71,9 @@ final class Delivery {
 
   /** A call that was shed is not tried again after this, since it would likely run out of time. */
   private final Deadline shedDeadline;
+
+  /** A call that is still held back then is refused. */
+  private final Deadline holdDeadline;
 
   private final Failover failover;
 
@@ -97,6 +106,9 @@ final class Delivery {
     this.gatewayDeadline =
         new Deadline(deadline.nanoTime() - Math.min(MARGIN.toNanos(), deadline.nanosLeft() / 10));
     this.shedDeadline = new Deadline(deadline.nanoTime() - deadline.nanosLeft() / 2);
+    this.holdDeadline =
+        new Deadline(
+            deadline.nanoTime() - Math.min(TIME_TO_ANSWER.toNanos(), deadline.nanosLeft() / 2));
     this.needsOpenRegion = !call.isQuery() && !call.isRegional();
     this.failover = new Failover(session.routes);
     this.isSettling = call.isInDoubt();
@@ -111,7 +123,7 @@ final class Delivery {
         if (Thread.interrupted()) {
           throw new InterruptedException();
         }
-        if (gatewayDeadline.nanosLeft() <= wait || (wasShed && shedDeadline.nanosLeft() < wait)) {
+        if (lastTry().nanosLeft() <= wait) {
           return Optional.of(
               Failure.of(
                   Failure.Code.REFUSED, Objects.requireNonNullElse(lastRefusal, lastObstacle)));
@@ -121,7 +133,7 @@ final class Delivery {
         heldForNanos = 0;
         wasShed = false;
         sendWithPermit();
-        TimeUnit.NANOSECONDS.sleep(Math.min(heldForNanos, gatewayDeadline.nanosLeft()));
+        TimeUnit.NANOSECONDS.sleep(Math.min(heldForNanos, holdDeadline.nanosLeft()));
         wait = heldForNanos > 0 ? 0 : Backoff.after(failures, retryAfter);
       }
     } catch (InterruptedException e) {
@@ -129,6 +141,14 @@ final class Delivery {
       return Optional.of(Failure.of(Failure.Code.REFUSED, "the thread was interrupted"));
     }
     return Optional.ofNullable(finalFailure);
+  }
+
+  /** The latest time for another send, after what became of the last one. */
+  private Deadline lastTry() {
+    if (heldForNanos > 0) {
+      return holdDeadline;
+    }
+    return wasShed ? shedDeadline : gatewayDeadline;
   }
 
   private void sendWithPermit() throws InterruptedException {
@@ -141,7 +161,11 @@ final class Delivery {
       if (route == null) {
         return;
       }
-      var to = new Target(route, route.gateway(), session.credentials, failover.rounds(route));
+      int rounds = failover.rounds(route);
+      if (isRegionClosed) {
+        rounds = Math.min(rounds, PROBE_DOUBLINGS_WHILE_CLOSED);
+      }
+      var to = new Target(route, route.gateway(), session.credentials, rounds);
       if (call.isInDoubt() && !call.holder.equals(to.credentials().holder())) {
         finalFailure =
             Failure.of(Failure.Code.FORBIDDEN, "only the holder that first sent it can resend it");
