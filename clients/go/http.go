@@ -43,6 +43,11 @@ func (a answer) leavesDoubt(why *failure) bool {
 	return !why.isFinal()
 }
 
+// wasTaken reports whether a gateway has dealt with the call, and neither refused nor lost it.
+func (a answer) wasTaken() bool {
+	return a.status != 0 && a.status != http.StatusTooManyRequests && a.status < http.StatusInternalServerError
+}
+
 // envelope is what any answer or event may have.
 type envelope struct {
 	Bookmark, Stamp string

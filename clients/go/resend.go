@@ -206,7 +206,7 @@ func (d *delivery) send(ctx context.Context) {
 	}
 	d.holder = to.credentials.holder
 	got, it, mayHaveRun := d.post(ctx, to, d.path, body)
-	if whileClosed && got.status != 0 && got.status < http.StatusInternalServerError {
+	if whileClosed && got.wasTaken() {
 		route.hold.opened()
 	}
 	// A given id's stamp may be from any region, and every other refuses it.

@@ -29,6 +29,8 @@ ERRORS = {
     "unknown": (504, "unknown"),
 }
 """By protobuf's name for each: its status and code in HTTP."""
+STAGES = ["", "first", "later"]
+"""By protobuf's number for each."""
 
 
 class CutShort(bytes):
@@ -45,6 +47,11 @@ class Call:
     """Makes up an answer, from a key of `ERRORS` and any other fields."""
     has_pending: Callable[[bytes], bool]
     """Whether an answer to it has pending values."""
+    with_level: Callable[[bytes, str], bytes] = lambda answer, _: answer
+    """Makes an answer to it say that the gateway sheds these shares."""
+    stage: str = ""
+    """Where in a transaction its client says that it is: `first`, `later` or nowhere."""
+    has_draw: bool = False
 
 
 Meddle = Callable[[Call], bytes | None]
@@ -101,12 +108,19 @@ class _Handler(BaseHTTPRequestHandler):
             with self.ask(body, "close") as gateway:
                 return read_through(gateway, b"\n\n") if kind == "watch" else gateway.read()
 
-        def error(name: str, **fields: int) -> bytes:
+        def error(name: str, **fields: int | str) -> bytes:
             status, code = ERRORS[name]
             text = json.dumps({"error": {"code": code, "message": name, **fields}})
             return f"HTTP/1.0 {status} {name}\r\n".encode() + DIRECT + b"\r\n" + text.encode()
 
-        self.answer(Call(kind, forward, error, lambda it: b'"pending":[{' in it))
+        def has_pending(answer: bytes) -> bool:
+            return b'"pending":[{' in answer
+
+        def with_level(answer: bytes, level: str) -> bytes:
+            return answer.replace(b"\r\n", f"\r\nmeridian-level: {level}\r\n".encode(), 1)
+
+        marks = self.headers.get("meridian-transaction", ""), "meridian-draw" in self.headers
+        self.answer(Call(kind, forward, error, has_pending, with_level, *marks))
 
     do_GET = do_POST = relay
 
@@ -130,7 +144,7 @@ class _Handler(BaseHTTPRequestHandler):
                 gateway.flush()
                 return read_frame(gateway)
 
-        def error(name: str, **fields: int) -> bytes:
+        def error(name: str, **fields: int | str) -> bytes:
             made_up = response(error={"code": f"CODE_{name.upper()}", "message": name, **fields})
             tag = FRAME.unpack_from(frame)[1]
             return FRAME.pack(made_up.ByteSize(), tag) + made_up.SerializeToString()
@@ -138,11 +152,16 @@ class _Handler(BaseHTTPRequestHandler):
         def has_pending(answer: bytes) -> bool:
             return bool(response.FromString(answer[FRAME.size :]).read.pending)
 
-        kind = request.FromString(frame[FRAME.size :]).WhichOneof("call")
+        def with_level(answer: bytes, level: str) -> bytes:
+            body = answer[FRAME.size :] + response(level=level).SerializeToString()
+            return FRAME.pack(len(body), FRAME.unpack_from(answer)[1]) + body
+
+        sent = request.FromString(frame[FRAME.size :])
+        kind, marks = sent.WhichOneof("call"), (STAGES[sent.stage], sent.HasField("draw"))
         kind = {None: "livez", "events": "watch"}.get(kind, kind)
         # The client or the gateway may hang up at any moment.
         with suppress(OSError, struct.error):
-            if self.answer(Call(kind, forward, error, has_pending)):
+            if self.answer(Call(kind, forward, error, has_pending, with_level, *marks)):
                 return
         with suppress(OSError):
             self.connection.shutdown(socket.SHUT_RDWR)

@@ -401,7 +401,7 @@ final class Delivery {
       return new Posted(null, exchange.mayHaveBeenSent());
     }
     to.route().answered(to.gateway(), answer.region(), answer.level());
-    if (isRegionClosed && isTheCall && answer.status() < 500) {
+    if (isRegionClosed && isTheCall && (answer.failure() == null || answer.failure().isFinal())) {
       to.route().hold.opened();
     }
     session.discover(to.route(), to.gateway());
