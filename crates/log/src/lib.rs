@@ -17,6 +17,7 @@
 //! Neither waits for a store.
 
 mod backlog;
+mod cadence;
 mod calendar;
 mod clock_quorum;
 mod epoch_ends;

@@ -2,7 +2,7 @@
 //!
 //! Some messages fan out: a fold goes to every stripe and express gateway, and a batch's acks to
 //! every gateway. Their interval is proportional to the number of peers, so the rate stays constant
-//! while each message carries more. With three machines in a region, none of this adds any delay.
+//! while each message carries more. With three machines in a region, none of them has widened.
 //! An *express* gateway is one that a large cluster sets apart for clients that run transactions.
 
 use std::collections::BTreeSet;
@@ -12,6 +12,9 @@ use meridian_model::{Cluster, Lane, Peer};
 
 use crate::timing::BEAT;
 
+/// The shortest round. A transaction waits for half of it, which is as long as it would wait for a block
+/// and then for a fold if each came every 3 ms.
+const ROUND: Duration = Duration::from_millis(6);
 /// For each message that a fold makes a hub exchange with a stripe or a gateway.
 const FOLD_SLOT: Duration = Duration::from_micros(120);
 /// A screen request, its response, and a commit batch.
@@ -41,8 +44,11 @@ pub struct PeerCounts {
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct SendIntervals {
-    /// The least time between folds.
+    /// The least time between folds, unless busy regions are keeping a `round`.
     pub folds: Duration,
+    /// The period in which busy regions seal one block each, and the merger makes one fold of them. A
+    /// lone region has none: its blocks and folds fall into step by themselves.
+    pub round: Option<Duration>,
     /// The least time between one gateway's messages to the sequencer.
     pub proposals: Duration,
     /// The group-commit interval of plain writes. With several nodes, a whole number of [`BEAT`]s.
@@ -81,8 +87,10 @@ impl PeerCounts {
         let Self { stripes, express, ordinary } = self;
         let transacting = if express == 0 { ordinary } else { express };
         let progress = BEAT * (express + ordinary).div_ceil(GATEWAYS_TO_A_BEAT).clamp(1, MAX_BEATS);
+        let folds = FOLD_SLOT * (FOLD_MESSAGES_PER_STRIPE * stripes + transacting);
         SendIntervals {
-            folds: FOLD_SLOT * (FOLD_MESSAGES_PER_STRIPE * stripes + transacting),
+            folds,
+            round: Some(ROUND.max(folds)),
             proposals: PROPOSAL_SLOT * transacting.saturating_sub(FEW_GATEWAYS),
             beat: progress.max(if stripes > FEW_STRIPES { 2 * BEAT } else { BEAT }),
             saves_packets: true,
@@ -93,7 +101,8 @@ impl PeerCounts {
 
 impl SendIntervals {
     pub fn of(cluster: &Cluster) -> Self {
-        let usual = PeerCounts::of(cluster).intervals();
+        let mut usual = PeerCounts::of(cluster).intervals();
+        usual.round = usual.round.filter(|_| cluster.regions().len() > 1);
         match cluster.nodes() {
             [_] => Self { beat: LONE_BEAT, saves_packets: false, ..usual },
             _ => usual,

@@ -4,6 +4,7 @@ use std::sync::Mutex;
 use std::time::Duration;
 
 use cap::Cap;
+use meridian_model::cluster::ClusterFile;
 use meridian_model::{Attributes, Cluster, ClusterId, StoreKind};
 use meridian_planner::{ExpectedLoad, MachineSize, PlanInput, RoleKind, plan_for_size};
 use meridian_sim::census::{self, Census, eleven_per_region, thousand_nodes};
@@ -56,9 +57,24 @@ fn a_thousand_nodes_at_peak_keep_within_what_small_machines_can_do() {
 #[test]
 fn on_eleven_nodes_a_region_writes_keep_the_beat_and_screens_are_not_asked() {
     let census = take(eleven_per_region(), ExpectedLoad::PEAK.scaled(0.1), 200);
-    assert!(census.packets <= 115_000.0 && census.screen_packets < 100.0);
+    assert!(census.packets <= 100_000.0 && census.screen_packets < 100.0);
+    assert!(census.folds <= 180.0 && census.syncs <= 7_700.0);
     for (p99, floor) in census.writes_p99.into_iter().zip([40, 40, 80]) {
         assert!(p99 <= Duration::from_millis(2 * floor + 45));
+    }
+}
+
+/// With a block and a fold every 3 ms, this was 333 folds, 55,000 packets and 8,100 syncs a second.
+#[test]
+fn busy_regions_of_three_nodes_seal_and_fold_once_in_a_round() {
+    let mut file = ClusterFile::example(ClusterId(1), &["east", "central", "west"], 3, 3);
+    file.nodes.iter_mut().for_each(|node| node.cores = Some(4));
+    let census = take(Cluster::new(file).unwrap(), ExpectedLoad::PEAK.scaled(0.07), 200);
+    assert!(census.folds <= 180.0 && census.blocks.iter().all(|blocks| *blocks <= 180.0));
+    assert!(census.packets <= 47_000.0 && census.syncs <= 6_600.0);
+    for (nth, floor) in [40, 40, 80].into_iter().enumerate() {
+        assert!(census.transactions_p50[nth] <= Duration::from_millis(floor + 15));
+        assert!(census.transactions_p99[nth] <= Duration::from_millis(floor + 20));
     }
 }
 

@@ -33,6 +33,7 @@ pub(super) struct RoleCounters {
     /// The bytes that it sent to other machines, and those of them that went to stores.
     pub(super) bytes: u64,
     pub(super) bytes_to_stores: u64,
+    pub(super) syncs: u64,
 }
 
 /// Each figure is the maximum over the roles of one kind.
@@ -51,6 +52,7 @@ pub struct CensusRow {
 pub struct Census {
     pub rows: BTreeMap<RoleKind, CensusRow>,
     /// For each region. A transaction's latency includes its read.
+    pub transactions_p50: [Duration; 3],
     pub transactions_p99: [Duration; 3],
     pub writes_p99: [Duration; 3],
     pub gets_p99: [Duration; 3],
@@ -62,6 +64,11 @@ pub struct Census {
     /// Between machines, in the whole cluster; and those of them that are sent to stores.
     pub bytes: f64,
     pub bytes_to_stores: f64,
+    /// Of the logs of hubs and stripes, in the whole cluster.
+    pub syncs: f64,
+    pub folds: f64,
+    /// For each region.
+    pub blocks: [f64; 3],
 }
 
 impl Census {
@@ -87,6 +94,7 @@ impl Census {
         self.screen_packets += screens / 2.0;
         self.bytes += count.bytes as f64 / super::SPAN.as_secs_f64();
         self.bytes_to_stores += count.bytes_to_stores as f64 / super::SPAN.as_secs_f64();
+        self.syncs += count.syncs as f64 / super::SPAN.as_secs_f64();
         let row = self.rows.entry(kind).or_default();
         row.peers = row.peers.max(count.machines.len());
         row.messages = row.messages.max(clients + queries + screens + other);
@@ -96,7 +104,7 @@ impl Census {
 }
 
 /// A region that finished no call has an unbounded latency.
-pub(super) fn p99(mut latencies: Vec<Duration>) -> Duration {
+pub(super) fn percentile(latencies: &mut [Duration], percent: usize) -> Duration {
     latencies.sort_unstable();
-    latencies.get(latencies.len() * 99 / 100).copied().unwrap_or(Duration::MAX)
+    latencies.get(latencies.len() * percent / 100).copied().unwrap_or(Duration::MAX)
 }

@@ -3,7 +3,9 @@
 use std::time::Duration;
 
 use meridian_model::api::{Call, CallRequest, CallResponse, Error};
-use meridian_model::{Bookmark, Cluster, Instant, Peer, UnorderedMap, codec, durations, limits};
+use meridian_model::{
+    Bookmark, Cluster, Instant, Lane, Peer, Region, UnorderedMap, codec, durations, limits,
+};
 use meridian_planner::ExpectedLoad;
 use meridian_protocol::disk::SyncId;
 use meridian_protocol::status::Status;
@@ -11,7 +13,7 @@ use meridian_protocol::{AdminCommand, BootId, Effect, Input, Message};
 use meridian_roles::gateway::{CallId, CallerId};
 use meridian_stores::StoreJob;
 
-use super::count::{Census, RoleCounters, Topic, p99};
+use super::count::{Census, RoleCounters, Topic, percentile};
 use super::traffic::{CensusTraffic, POLL, Purpose};
 use crate::plan::SimPlan;
 use crate::rng::SimRng;
@@ -94,6 +96,8 @@ pub(super) struct CensusHost {
     oldest_bookmark: Option<Bookmark>,
     calls: u64,
     latencies: Latencies,
+    /// As [`CensusHost::records`] were when counting began.
+    records_before: [u64; 4],
 }
 
 /// For each region.
@@ -149,6 +153,7 @@ impl CensusHost {
             oldest_bookmark,
             calls,
             latencies,
+            records_before: [0; 4],
         }
     }
 
@@ -176,6 +181,15 @@ impl CensusHost {
     pub(super) fn start_counting(&mut self) {
         self.roles.iter_mut().for_each(|role| role.count = RoleCounters::default());
         self.latencies = Latencies::default();
+        self.records_before = self.records();
+    }
+
+    /// How many folds one hub knows of, and how many blocks of each region.
+    fn records(&mut self) -> [u64; 4] {
+        let pid = self.pid(Peer::Hub { region: Region(0), lane: Lane(0) });
+        let Status::Hub(hub) = self.status(pid) else { unreachable!("it is a hub") };
+        let [east, central, west] = [0, 1, 2].map(|region| hub.blocks[region].number.0);
+        [hub.merger.committed.0, east, central, west]
     }
 
     pub(super) fn run_for(&mut self, span: Duration) {
@@ -195,13 +209,20 @@ impl CensusHost {
         }
     }
 
-    pub(super) fn finish(self, allocated: impl Fn() -> usize) -> Census {
-        let Self { plan, roles, latencies, queue, .. } = self;
+    pub(super) fn finish(mut self, allocated: impl Fn() -> usize) -> Census {
+        let (before, after) = (self.records_before, self.records());
+        let [folds, blocks @ ..] =
+            [0, 1, 2, 3].map(|nth| (after[nth] - before[nth]) as f64 / super::SPAN.as_secs_f64());
+        let Self { plan, roles, mut latencies, queue, .. } = self;
         drop(queue);
         let mut census = Census {
-            transactions_p99: latencies.transactions.map(p99),
-            writes_p99: latencies.writes.map(p99),
-            gets_p99: latencies.gets.map(p99),
+            transactions_p50: latencies.transactions.each_mut().map(|it| percentile(it, 50)),
+            transactions_p99: latencies.transactions.each_mut().map(|it| percentile(it, 99)),
+            writes_p99: latencies.writes.each_mut().map(|it| percentile(it, 99)),
+            gets_p99: latencies.gets.each_mut().map(|it| percentile(it, 99)),
+            folds,
+            blocks,
+
             ..Census::default()
         };
         for CensusRole { peer, hosted, count, disk, .. } in roles {
@@ -370,6 +391,7 @@ impl CensusHost {
             SimRole::Log(_) => {
                 if let Some(sync) = role.disk.wanted().filter(|_| role.syncing.is_none()) {
                     role.syncing = Some(sync);
+                    role.count.syncs += 1;
                     let (input, queued) =
                         (Arrival::Input(Input::Synced(sync)), self.charge(pid, 0.0));
                     self.charge(pid, SYNC_US);

@@ -5,6 +5,7 @@
 
 mod backlogs;
 mod bursts;
+mod cadence;
 mod congestion;
 mod lone_node;
 mod long_cuts;
