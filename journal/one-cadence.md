@@ -43,3 +43,5 @@ On [the noisy fleet](noisy-fleet.md), whose hubs lose half of their time, there 
 
 **A wrong guess.** The shortest interval was first nine tenths of a round, to cap the folds whatever happened. In the census, whose timers round up to a millisecond as a node's do, folds could then never move earlier.
 They fell out of step, and the p99 rose by 4 ms. Rounds of 5.6 and 6.25 ms gave the same waits within a millisecond.
+
+**What it broke.** A stripe replica counted as far behind at 500 folds, which became three seconds' worth. One that returned after 6 s then had a hub split 3,144 verdicts again, where the limit is 1,500. At 250 folds it is 427.
