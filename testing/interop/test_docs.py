@@ -73,7 +73,7 @@ def test_the_recipe_for_late_scans_is_right_for_scans_in_any_order(trucks, monke
     assert statuses == ["arrived", "delivered", "loaded"]
 
 
-def test_the_readme_from_what_the_demo_prints(tmp_path):
+def test_the_readme_and_the_tutorial_from_what_the_demo_prints(tmp_path):
     with Process([BINARY, "demo"], tmp_path / "demo.log", cwd=tmp_path) as demo:
         demo.until_logged("Ctrl-C")
         [export], (_, race, find) = demo.logged("export"), examples("README.md", "sh")
@@ -86,7 +86,7 @@ def test_the_readme_from_what_the_demo_prints(tmp_path):
         for answer in shown:
             pattern = re.sub(r"\b8\d\d\b", r"\\d+", re.escape(answer)).replace(r"\.\.\.", ".*")
             assert re.search(pattern, shell.log.read_text()), answer
-        [python] = examples("README.md", "python")
+        python = "".join(examples("docs/guide/tutorial.md", "python"))
         script = f'{export}\nmeridian status && "$0" -c "$1"'
         subprocess.run(["sh", "-ec", script, sys.executable, python], check=True, timeout=PATIENCE)
 
