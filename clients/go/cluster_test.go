@@ -101,7 +101,7 @@ func TestListingsAndSnapshotsGiveAllThatWasWritten(t *testing.T) {
 				removed = must(client.WriteIf(ctx, nil, Remove(own+"0")))
 			}
 		} else if entry, is := event.(Entry); is {
-			expect(t, entry, Entry{removed, entry.Time, "east", ID{client.Name(), 8}, []Write{{own + "0", true, Values{}}}})
+			expect(t, entry, Entry{removed, entry.Time, "east", ID{client.Name(), 8}, []Write{{Entity: own + "0", Removed: true, Set: Values{}}}})
 			break
 		}
 	}
@@ -112,8 +112,8 @@ func TestListingsAndSnapshotsGiveAllThatWasWritten(t *testing.T) {
 		changes = append(changes, must(page, err).Items...)
 	}
 	expect(t, changes, []Change{
-		{written[0].Position, false, want[own+"0"], changes[0].Time, "east", false},
-		{removed, true, Values{}, changes[1].Time, "east", false},
+		{written[0].Position, false, want[own+"0"], changes[0].Time, "east", false, 0, 0},
+		{removed, true, Values{}, changes[1].Time, "east", false, 0, 0},
 	})
 	expect(t, must(client.Read(ctx, AtTime(changes[1].Time), []string{own})).Position >= removed, true)
 }

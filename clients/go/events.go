@@ -32,6 +32,12 @@ type Write struct {
 	Entity  string
 	Removed bool
 	Set     Values
+	// AsOf is a plain write's mark, or 0. With one, Set is only what was asked for, and may have lost on
+	// any attribute. SetAsOf is a transaction's mark, or 0.
+	AsOf, SetAsOf int64
+	// Values and Marks are the whole entity just after the entry, in a watch with Values.
+	Values Values
+	Marks  Marks
 }
 
 // Progress says that nothing else matched through its position.
@@ -58,9 +64,12 @@ func (p Progress) ResumeAfter() (Position, bool) { return p.Position, true }
 func (p SnapshotPage) ResumeAfter() (Position, bool) { return p.Position, !p.More }
 
 type writeJSON struct {
-	Entity string
-	Remove bool
-	Set    map[string]value
+	Entity  string
+	Remove  bool
+	Set     map[string]value
+	AsOf    int64 `json:"as_of"`
+	SetAsOf int64 `json:"set_as_of"`
+	Values  entityCells
 }
 
 func (w writeJSON) write() Write {
@@ -68,7 +77,11 @@ func (w writeJSON) write() Write {
 	for name, it := range w.Set {
 		set[name] = it.any
 	}
-	return Write{w.Entity, w.Remove, set}
+	write := Write{Entity: w.Entity, Removed: w.Remove, Set: set, AsOf: w.AsOf, SetAsOf: w.SetAsOf}
+	if w.Values != nil {
+		write.Values, write.Marks = w.Values.values(), w.Values.marks()
+	}
+	return write
 }
 
 type eventJSON struct {
@@ -95,7 +108,7 @@ func (e eventJSON) event(name string, isFirst bool) Event {
 	case "progress":
 		return Progress{e.Position}
 	case "snapshot":
-		return SnapshotPage{Snapshot{e.Position, e.Entities.entities()}, isFirst, e.More, e.Partial}
+		return SnapshotPage{e.Entities.snapshot(e.Position), isFirst, e.More, e.Partial}
 	}
 	return nil
 }

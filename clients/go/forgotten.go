@@ -70,7 +70,7 @@ func (c *call) keysHeld(ctx context.Context, last Position) ([]string, error) {
 			return nil, err
 		}
 		hold(first.Entities[pointer.Entity])
-		for event, err := range c.client.Watch(ctx, Filter{Entity: pointer.Entity}, After(*c.lookAfter)) {
+		for event, err := range c.client.Watch(ctx, Filter{Entity: pointer.Entity, Marks: true}, After(*c.lookAfter)) {
 			if err != nil {
 				return nil, err
 			}
@@ -90,6 +90,8 @@ func (c *call) keysHeld(ctx context.Context, last Position) ([]string, error) {
 // If the token may not read all that the keys share, they are split where they differ.
 func (c *call) lookUnder(ctx context.Context, keys []string, last Position, positions []Position) error {
 	filter := filterFor(keys[0], keys[len(keys)-1])
+	// It looks only for ids, so it does not matter whether a write has lost.
+	filter.Marks = true
 	for event, err := range c.client.Watch(ctx, filter, After(*c.lookAfter)) {
 		if errors.Is(err, ErrForbidden) && len(keys) > 1 {
 			cut := 1 + slices.IndexFunc(keys[1:], func(it string) bool { return filterFor(keys[0], it) == filter })

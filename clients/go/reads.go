@@ -25,7 +25,7 @@ func AtLeast(position Position) At { return At{"at_least", position} }
 func Exactly(position Position) At { return At{"at", position} }
 
 // AtTime is the snapshot at the last position that was merged at or before this time.
-func AtTime(moment time.Time) At { return At{"at_time", moment.UTC().Format(time.RFC3339Nano)} }
+func AtTime(moment time.Time) At { return At{"at_time", formatTime(moment)} }
 
 func (a At) into(body object) object {
 	if a.field != "" {
@@ -38,6 +38,8 @@ func (a At) into(body object) object {
 type Snapshot struct {
 	Position Position
 	Entities map[string]Values
+	// Marks has those of the entities that have any. A transaction's reads have none.
+	Marks map[string]Marks
 }
 
 type readReply struct {
@@ -65,7 +67,7 @@ func (c *Client) Read(ctx context.Context, at At, entities []string, attributes 
 	if err := c.query(ctx, "read", at.into(readBody(entities, attributes)), new(string), &reply); err != nil {
 		return Snapshot{}, err
 	}
-	return Snapshot{reply.Position, reply.Entities.entities()}, nil
+	return reply.Entities.snapshot(reply.Position), nil
 }
 
 // Paging says which pages of a listing to give. Its zero value is all of a recent one.
@@ -124,6 +126,8 @@ type Change struct {
 	Origin string
 	// Forgotten says that this is no change: those through its position are past the retention.
 	Forgotten bool
+	// AsOf and SetAsOf are as in a [Write].
+	AsOf, SetAsOf int64
 }
 
 type historyReply struct {
@@ -140,7 +144,7 @@ type historyReply struct {
 func (r historyReply) page() Page[Change] {
 	page := Page[Change]{Position: r.Position, Next: r.Next}
 	for _, it := range r.Changes {
-		page.Items = append(page.Items, Change{it.Position, it.Remove, it.write().Set, it.Time, it.Origin, it.Forgotten})
+		page.Items = append(page.Items, Change{it.Position, it.Remove, it.write().Set, it.Time, it.Origin, it.Forgotten, it.AsOf, it.SetAsOf})
 	}
 	return page
 }

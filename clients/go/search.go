@@ -3,6 +3,7 @@ package meridian
 import (
 	"context"
 	"iter"
+	"maps"
 )
 
 // Query matches the entities that pass all of its tests.
@@ -33,6 +34,8 @@ type Hits struct {
 	Values map[string]Values
 	// Count is 0 unless the query asked for it.
 	Count int64
+	// Marks has those of the Values that have any, by key.
+	Marks map[string]Marks
 }
 
 func (q Query) json() object {
@@ -87,7 +90,7 @@ func (c *Client) Search(ctx context.Context, query Query, paging Paging) iter.Se
 		for reply, err := range pages[searchReply](ctx, c, "search", body, paging) {
 			// Every page has the same count, so it is asked for only once.
 			body["count"], count = false, max(count, reply.Count)
-			if !yield(Hits{Page[string]{reply.Position, reply.Entities, reply.Next}, reply.Values.entities(), count}, err) {
+			if !yield(Hits{Page[string]{reply.Position, reply.Entities, reply.Next}, reply.Values.entities(), count, reply.Values.marks()}, err) {
 				return
 			}
 		}
@@ -115,14 +118,23 @@ type ScanPage struct {
 // Scan lists the entities whose keys start with prefix, and needs no index. An error is the last thing
 // that it yields.
 func (c *Client) Scan(ctx context.Context, prefix string, paging Paging) iter.Seq2[ScanPage, error] {
+	return c.scan(ctx, object{"prefix": prefix}, paging)
+}
+
+// ScanWithMarks is Scan, but also gives the marks of removed attributes, and entities that have only those.
+func (c *Client) ScanWithMarks(ctx context.Context, prefix string, paging Paging) iter.Seq2[ScanPage, error] {
+	return c.scan(ctx, object{"prefix": prefix, "marks": true}, paging)
+}
+
+func (c *Client) scan(ctx context.Context, question object, paging Paging) iter.Seq2[ScanPage, error] {
 	type scanReply struct {
 		pageHead
 		Entities cells
 		Partial  bool
 	}
 	return func(yield func(ScanPage, error) bool) {
-		for reply, err := range pages[scanReply](ctx, c, "scan", outsideTransaction(ctx, object{"prefix": prefix}), paging) {
-			if !yield(ScanPage{Snapshot{reply.Position, reply.Entities.entities()}, reply.Partial, reply.Next}, err) {
+		for reply, err := range pages[scanReply](ctx, c, "scan", outsideTransaction(ctx, maps.Clone(question)), paging) {
+			if !yield(ScanPage{reply.Entities.snapshot(reply.Position), reply.Partial, reply.Next}, err) {
 				return
 			}
 		}

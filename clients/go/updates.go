@@ -1,6 +1,7 @@
 package meridian
 
 import (
+	"maps"
 	"slices"
 	"sync/atomic"
 )
@@ -12,6 +13,8 @@ type Update struct {
 	from   *Field
 	remove bool
 	edits  []edit
+	// Each of these is empty, or has the one field that gives the mark.
+	asOf, setAsOf object
 	// Copies of an Update share its edits. Only the first to be extended may use their spare room.
 	isExtended *atomic.Bool
 }
@@ -65,8 +68,16 @@ func (u Update) with(edits ...edit) Update {
 	return u
 }
 
-// writes gives more than one if need be, since the cluster takes each attribute once in a write.
+// writes gives those of a transaction.
 func (u Update) writes() []object {
+	if u.asOf != nil {
+		return []object{{"set": invalid("a transaction always wins, and has no AsOf; use SetAsOf")}}
+	}
+	return u.split(u.setAsOf)
+}
+
+// split gives more than one write if need be, since the cluster takes each attribute once in a write.
+func (u Update) split(mark object) []object {
 	write := object{"entity": u.entity}
 	if u.from != nil {
 		write["entity"] = object{"from": u.from.json()}
@@ -88,6 +99,7 @@ func (u Update) writes() []object {
 		}
 		write[it.kind].(object)[it.attribute], kinds[it.attribute] = it.operand, it.kind
 	}
+	maps.Copy(write, mark)
 	return writes
 }
 
@@ -96,7 +108,10 @@ func (u Update) plain() object {
 	if u.from != nil || u.remove || slices.ContainsFunc(u.edits, func(it edit) bool { return it.kind != "set" }) {
 		return object{"set": invalid("only a transaction can add, copy, remove an entity or follow a key")}
 	}
-	return u.writes()[0]
+	if u.setAsOf != nil {
+		return object{"set": invalid("only a transaction has a SetAsOf; use AsOf")}
+	}
+	return u.split(u.asOf)[0]
 }
 
 // Condition is tested where a transaction commits, so it is never stale.

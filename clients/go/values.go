@@ -133,15 +133,60 @@ func (v *value) UnmarshalJSON(text []byte) (err error) {
 }
 
 // cells are entities in an answer.
-type cells map[string]map[string]struct{ Value value }
+type cells map[string]entityCells
+
+type entityCells map[string]struct {
+	Value value
+	AsOf  int64 `json:"as_of"`
+}
+
+func (c entityCells) values() Values {
+	values := make(Values, len(c))
+	for name, cell := range c {
+		if cell.Value.any != nil {
+			values[name] = cell.Value.any
+		}
+	}
+	return values
+}
+
+// marks gives nil if there are none.
+func (c entityCells) marks() (marks Marks) {
+	for name, cell := range c {
+		if cell.AsOf != 0 {
+			marks = put(marks, name, cell.AsOf)
+		}
+	}
+	return marks
+}
+
+// put makes the map if it is nil.
+func put[M ~map[string]V, V any](all M, key string, value V) M {
+	if all == nil {
+		all = M{}
+	}
+	all[key] = value
+	return all
+}
+
+// marks leaves out the entities that have none.
+func (c cells) marks() (all map[string]Marks) {
+	for key, attributes := range c {
+		if marks := attributes.marks(); marks != nil {
+			all = put(all, key, marks)
+		}
+	}
+	return all
+}
+
+func (c cells) snapshot(position Position) Snapshot {
+	return Snapshot{position, c.entities(), c.marks()}
+}
 
 func (c cells) entities() map[string]Values {
 	entities := make(map[string]Values, len(c))
 	for key, attributes := range c {
-		entities[key] = make(Values, len(attributes))
-		for name, cell := range attributes {
-			entities[key][name] = cell.Value.any
-		}
+		entities[key] = attributes.values()
 	}
 	return entities
 }

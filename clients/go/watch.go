@@ -34,6 +34,11 @@ type Filter struct {
 	Entity, Prefix string
 	// Share is one of Shares equal parts of the entities, from 0.
 	Share, Shares int
+	// A write with an AsOf may have lost, so a watch ends with ErrInvalid at the first one, unless it has
+	// one of these two. With Values, each write comes with its entity's new state. Marks says that the
+	// caller knows the rule, which [Write.Apply] follows; a snapshot then also has the marks of removed
+	// attributes.
+	Values, Marks bool
 }
 
 // Start is where a watch begins. Its zero value is [Present].
@@ -147,6 +152,12 @@ func (w *watch) parameters(bookmark string, timeout time.Duration) string {
 	}
 	if w.filter.Share != 0 || w.filter.Shares != 0 {
 		all.Set("share", fmt.Sprintf("%d/%d", w.filter.Share, w.filter.Shares))
+	}
+	if w.filter.Marks {
+		all.Set("marks", "true")
+	}
+	if w.filter.Values {
+		all.Set("values", "true")
 	}
 	if w.after != nil {
 		all.Set("after", fmt.Sprint(*w.after))

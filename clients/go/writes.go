@@ -23,7 +23,8 @@ type Written struct {
 	Err      error
 }
 
-// Write sets attributes of one entity, whatever they held, and waits for a [Global] ack.
+// Write sets attributes of one entity, and waits for a [Global] ack. It replaces whatever they held,
+// unless it has an [Update.AsOf].
 func (c *Client) Write(ctx context.Context, update Update) (Position, error) {
 	return c.PrepareWrite(update, Global).sendOnce(ctx)
 }
@@ -91,7 +92,8 @@ func (d *delivery) takeResults(got answer) bool {
 	if json.Unmarshal(got.body, &reply) != nil || len(reply.Results) != len(sent) {
 		return false
 	}
-	// If the bookmark was good, a write that is invalid now was invalid in every send.
+	// If the bookmark was good, a write that is invalid now was invalid in every send. But each gateway
+	// judges an as_of_time by its own clock, so another may have taken such a write.
 	isBookmarkGood := slices.ContainsFunc(reply.Results, func(it writeResult) bool { return it.Error == nil })
 	restamps := d.restamps
 	var obstacle *Error
@@ -106,7 +108,8 @@ func (d *delivery) takeResults(got answer) bool {
 		if why.isForgottenID() {
 			d.noteForgotten(it, why)
 		}
-		endsDoubt := why.InEverySend || (d.isSettling && why.isForgottenID()) || (isBookmarkGood && why.Code == ErrInvalid)
+		wasAlwaysInvalid := isBookmarkGood && why.Code == ErrInvalid && it.body["as_of_time"] == nil
+		endsDoubt := why.InEverySend || (d.isSettling && why.isForgottenID()) || wasAlwaysInvalid
 		switch {
 		case !why.isFinal():
 			d.retryAfter = max(d.retryAfter, why.retryAfter())

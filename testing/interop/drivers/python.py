@@ -3,6 +3,7 @@
 import json
 import sys
 import time
+from datetime import datetime
 from typing import Any
 
 import meridian
@@ -26,7 +27,10 @@ CODES: dict[type[Exception], str] = {
 
 
 def plain(write: Json) -> meridian.Update:
-    return update(write["entity"]).set({name: decode(it) for name, it in write["set"].items()})
+    made = update(write["entity"]).set({name: decode(it) for name, it in write["set"].items()})
+    if "as_of_time" in write:
+        return made.as_of(datetime.fromisoformat(write["as_of_time"]))
+    return made.as_of(write["as_of"]) if "as_of" in write else made
 
 
 def run_steps(client: Client, attempt: Attempt, steps: list[list[Any]]) -> list[Any]:
@@ -47,6 +51,8 @@ def run_steps(client: Client, attempt: Attempt, steps: list[list[Any]]) -> list[
                 client.write_if([], [update(key).set({name: decode(value)})])
             case "set", key, name, value:
                 attempt.write(update(key).set({name: decode(value)}))
+            case "set_as_of", key, name, value, mark:
+                attempt.write(update(key).set({name: decode(value)}).set_as_of(mark))
             case "add", key, name, amount:
                 attempt.write(update(key).add({name: amount}))
             case "copy", key, name, entity, attribute:
@@ -68,6 +74,33 @@ def watch(client: Client, order: Json) -> list[int]:
         if event.position >= order["through"]:
             break
     return seen
+
+
+def marks(client: Client, key: str) -> list[Any]:
+    read, scanned = client.read(key), next(client.scan(key, marks=True))
+    return [
+        {"values": read[key], "marks": read.marks.get(key, {})},
+        {"values": scanned.values[key], "marks": scanned.marks.get(key, {})},
+        [[it.as_of, it.set_as_of] for it in next(client.history(key)).items],
+    ]
+
+
+def follow(client: Client, order: Json) -> list[Json]:
+    key, states = order["entity"], []
+    events = client.watch(snapshot=True, entity=key, marks=order["marks"], values=order["values"])
+    page = next(events)
+    assert isinstance(page, meridian.SnapshotPage)
+    values, marks = page[key], page.marks.get(key, {})
+    client.write_many(map(plain, order["writes"]))
+    while len(states) < len(order["writes"]):
+        if isinstance(entry := next(events), Entry):
+            [write] = entry.writes
+            if write.values is None or write.marks is None:
+                write.apply(values, marks)
+            else:
+                values, marks = write.values, write.marks
+            states.append({"values": {**values}, "marks": {**marks}})
+    return states
 
 
 def snapshot(client: Client, order: Json) -> list[int]:
@@ -131,6 +164,10 @@ def run(client: Client, order: Json, unknown: Any) -> Any:
             return client.bookmark
         case "join":
             return client.join_bookmark(order["bookmark"])
+        case "marks":
+            return marks(client, order["entity"])
+        case "follow":
+            return follow(client, order)
         case "snapshot":
             return snapshot(client, order)
         case "watch":

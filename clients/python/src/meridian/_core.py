@@ -8,7 +8,7 @@ import re
 import ssl
 from collections.abc import Iterable, Sequence
 from dataclasses import dataclass
-from datetime import UTC, datetime
+from datetime import datetime
 from typing import Any, Generic, Self, TypeVar
 
 import httpx
@@ -25,7 +25,9 @@ from ._types import (
     Outcome,
     Page,
     Snapshot,
+    encode_time,
     parse_entities,
+    parse_marks,
     parse_outcome,
 )
 from ._updates import Condition, Update
@@ -73,9 +75,7 @@ def page_fields(
 ) -> Json:
     """The cluster refuses a page's token with a snapshot that it does not meet."""
     if isinstance(at_time, datetime):
-        if at_time.utcoffset() is None:
-            raise ValueError("`at_time` needs a time zone")
-        at_time = at_time.astimezone(UTC).isoformat()
+        at_time = encode_time("at_time", at_time)
     return given(
         at=at, at_time=at_time, at_least=at_least, latest=latest or None, page=page or None
     )
@@ -237,17 +237,20 @@ class Core(Generic[AnyConnections]):
     ) -> PreparedRequest[Snapshot]:
         selection = None if attributes is None else listed(attributes)
         body = given(entities=listed(entities), attributes=selection, **snapshot)
-        return PreparedRequest(
-            self._session, "read", body, lambda it: Snapshot(it["position"], parse_entities(it))
-        )
+
+        def parse(json: Json) -> Snapshot:
+            return Snapshot(json["position"], parse_entities(json), marks=parse_marks(json))
+
+        return PreparedRequest(self._session, "read", body, parse)
 
     def _search(self, body: Json, count: int | None) -> PreparedRequest[EntityPage]:
         """Every page has the same count, so one that is known is not asked for again."""
         body = body if count is None else {**body, "count": False}
         return PreparedRequest(self._session, "search", body, lambda it: parse_hits(it, count))
 
-    def _scan(self, prefix: str, fields: Json) -> PreparedRequest[EntityPage]:
-        return PreparedRequest(self._session, "scan", {"prefix": prefix, **fields}, parse_scan)
+    def _scan(self, prefix: str, marks: bool, fields: Json) -> PreparedRequest[EntityPage]:
+        body = given(prefix=prefix, marks=marks or None, **fields)
+        return PreparedRequest(self._session, "scan", body, parse_scan)
 
     def _history(self, entity: str, fields: Json) -> PreparedRequest[Page[Change]]:
         def parse(json: Json) -> Page[Change]:

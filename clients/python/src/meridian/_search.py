@@ -1,11 +1,11 @@
 """What a search asks for, and the pages of a search and of a scan."""
 
 from collections.abc import Iterable, Mapping
-from dataclasses import dataclass
+from dataclasses import dataclass, field
 from typing import Any, TypeAlias, TypedDict
 
 from ._errors import Invalid
-from ._types import Json, Page, Value, encode, parse_entities
+from ._types import Json, Marks, Page, Value, encode, parse_entities, parse_marks
 
 
 class Filter(TypedDict, total=False):
@@ -29,6 +29,8 @@ class EntityPage(Page[str]):
     """By key: the `attributes` that a search named, or all that a scan found."""
     count: int | None
     """The hits of all pages, if the search asked for that."""
+    marks: dict[str, Marks] = field(default_factory=dict)
+    """By key, for the entities that have any."""
 
 
 def encode_where(where: Where | None) -> Json:
@@ -48,11 +50,12 @@ def encode_where(where: Where | None) -> Json:
 
 
 def parse_hits(json: Json, earlier_count: int | None) -> EntityPage:
-    values = parse_entities({"entities": json.get("values", {})})
+    cells = {"entities": json.get("values", {})}
+    values, marks = parse_entities(cells), parse_marks(cells)
     count = json.get("count", earlier_count)
-    return EntityPage(json["position"], json["entities"], json["next_page"], values, count)
+    return EntityPage(json["position"], json["entities"], json["next_page"], values, count, marks)
 
 
 def parse_scan(json: Json) -> EntityPage:
-    values = parse_entities(json)
-    return EntityPage(json["position"], list(values), json["next_page"], values, None)
+    values, marks = parse_entities(json), parse_marks(json)
+    return EntityPage(json["position"], list(values), json["next_page"], values, None, marks)

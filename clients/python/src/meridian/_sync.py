@@ -47,7 +47,7 @@ class Client(Core[Connections]):
         return self._run(make_id(self._session, name, sequence, self._timeout))
 
     def write(self, update: Update, *, id: RequestId | None = None) -> int:
-        """Sets or unsets attributes of one entity, whatever they held.
+        """Sets or unsets attributes of one entity, whatever they held, unless it has an `as_of`.
 
         Returns the write's position in the global log, once it is on disk in two regions.
         """
@@ -141,7 +141,7 @@ class Client(Core[Connections]):
         while search.has_more:
             if read := search.next_read:
                 self.settle(read)
-            with search.next_watch() as watch, closing(self.watch(**watch)) as events:
+            with search.next_watch() as watch, closing(self.watch(**watch, marks=True)) as events:
                 while not search.is_over:
                     search.take(next(events))
         return search.positions
@@ -205,6 +205,7 @@ class Client(Core[Connections]):
         self,
         prefix: str = "",
         *,
+        marks: bool = False,
         limit: int = 100,
         page: str | None = None,
         at: int | None = None,
@@ -216,12 +217,13 @@ class Client(Core[Connections]):
         """The entities whose keys start with `prefix`, in key order, in pages like a search's.
 
         One that is larger than a page comes in parts: last on one page, and first on the next.
+        With `marks` it also gives those of removed attributes, and entities that have only those.
         """
         while True:
             if not unchecked:
                 require_outside_transaction()
             fields = {"limit": limit, **page_fields(at, at_time, at_least, latest, page)}
-            found = self.settle(self._scan(prefix, fields))
+            found = self.settle(self._scan(prefix, marks, fields))
             yield found
             if (page := found.next) is None:
                 return
@@ -253,6 +255,8 @@ class Client(Core[Connections]):
         entity: str | None = None,
         prefix: str | None = None,
         share: tuple[int, int] | None = None,
+        marks: bool = False,
+        values: bool = False,
     ) -> Generator[Event, None, None]:
         """Follows the log from `after`, from a snapshot, or from the present.
 
@@ -260,8 +264,13 @@ class Client(Core[Connections]):
 
         It waits out failures for as long as they last, and goes on exactly where it was. An error
         means that it is invalid, or cannot go on without a gap. `share=(0, 8)` is the first eighth.
+
+        A write with an `as_of` may have lost, so a watch raises `Invalid` at the first one, unless
+        it has one of two options. With `values`, each write comes with its entity's new state. With
+        `marks`, the caller says that it knows the rule, which `Change.apply` follows; a snapshot
+        then also has the marks of removed attributes.
         """
-        cursor = Cursor(self._session, after, snapshot, entity, prefix, share)
+        cursor = Cursor(self._session, after, snapshot, entity, prefix, share, marks, values)
         if after is None and not snapshot:
             self._run(cursor.find_present(self))
         while True:

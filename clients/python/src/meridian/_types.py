@@ -2,12 +2,14 @@
 
 import base64
 from dataclasses import dataclass, field
-from datetime import datetime
+from datetime import UTC, datetime
 from typing import Any, Generic, Self, TypeAlias, TypeVar
 
 T = TypeVar("T")
 Json: TypeAlias = dict[str, Any]
 Value: TypeAlias = str | int | float | bool | bytes
+Marks: TypeAlias = dict[str, int]
+"""By attribute: the `as_of` or `set_as_of` of the write that set it, if that had one."""
 
 
 def encode(value: Value | None) -> Any:
@@ -18,22 +20,39 @@ def decode(json: Any) -> Any:
     return base64.b64decode(json["base64"]) if isinstance(json, dict) else json
 
 
+def encode_time(name: str, time: datetime) -> str:
+    if time.utcoffset() is None:
+        raise ValueError(f"`{name}` needs a time zone")
+    return time.astimezone(UTC).isoformat()
+
+
 @dataclass(frozen=True)
 class Snapshot:
     """Entities as they were at one position. An absent entity is `{}`."""
 
     position: int
     entities: dict[str, dict[str, Value]]
+    marks: dict[str, Marks] = field(default_factory=dict, kw_only=True)
+    """By key, for the entities that have any. A transaction's reads have none."""
 
     def __getitem__(self, entity: str) -> dict[str, Value]:
         return self.entities[entity]
 
 
 def parse_entities(json: Json) -> dict[str, dict[str, Value]]:
-    return {
-        key: {name: decode(cell["value"]) for name, cell in cells.items()}
-        for key, cells in json["entities"].items()
-    }
+    return {key: _values_of(cells) for key, cells in json["entities"].items()}
+
+
+def parse_marks(json: Json) -> dict[str, Marks]:
+    return {key: marks for key, cells in json["entities"].items() if (marks := _marks_of(cells))}
+
+
+def _values_of(cells: Json) -> dict[str, Value]:
+    return {name: decode(it["value"]) for name, it in cells.items() if it["value"] is not None}
+
+
+def _marks_of(cells: Json) -> Marks:
+    return {name: it["as_of"] for name, it in cells.items() if "as_of" in it}
 
 
 def parse_time(entry: Json) -> datetime | None:
@@ -42,7 +61,10 @@ def parse_time(entry: Json) -> datetime | None:
 
 @dataclass(frozen=True)
 class Change:
-    """What happened to one entity at one position. A value of `None` removed its attribute."""
+    """What happened to one entity at one position. A value of `None` removed its attribute.
+
+    With an `as_of`, `set` is only what was asked for, and may have lost on any attribute.
+    """
 
     entity: str
     position: int
@@ -55,13 +77,38 @@ class Change:
     """The region that took it. A history gives none for a change with no time."""
     forgotten: bool = False
     """This is no change. Any changes through its position are past the retention."""
+    as_of: int | None = None
+    """A plain write's, as a number."""
+    set_as_of: int | None = None
+    """A transaction's, as a number."""
+    values: dict[str, Value] | None = None
+    """The whole entity just after the entry, in a watch with `values`."""
+    marks: Marks | None = None
+    """Those of `values`."""
+
+    def apply(self, values: dict[str, Value], marks: Marks) -> None:
+        """Makes this change to a whole entity, which a watch with `marks` has given so far."""
+        if self.removed:
+            values.clear()
+            marks.clear()
+        for name, value in self.set.items():
+            if self.as_of is None or self.as_of >= marks.get(name, 0):
+                values.pop(name, None)
+                marks.pop(name, None)
+                if value is not None:
+                    values[name] = value
+                if mark := self.as_of or self.set_as_of:
+                    marks[name] = mark
 
     @classmethod
     def parse(cls, entity: str, entry: Json, json: Json) -> Self:
         values = {name: decode(value) for name, value in json["set"].items()}
         removed, origin = json.get("remove", False), entry.get("origin")
         time, forgotten = parse_time(entry), entry.get("forgotten", False)
-        return cls(entity, entry["position"], values, removed, time, origin, forgotten)
+        given, cells = (json.get("as_of"), json.get("set_as_of")), json.get("values")
+        state = (None, None) if cells is None else (_values_of(cells), _marks_of(cells))
+        position = entry["position"]
+        return cls(entity, position, values, removed, time, origin, forgotten, *given, *state)
 
 
 @dataclass(frozen=True)
@@ -119,7 +166,7 @@ class Rejected(_Verdict):
     truncated: bool = False
     """The list was cut short at its size limit, so there may be more conflicts."""
     values_omitted: bool = False
-    """It answers a resend, and the values were too large to remember. Each is given as `None`."""
+    """Each value is `None`: they were too large to remember, or a write had an `as_of`."""
 
 
 @dataclass(frozen=True)

@@ -1,11 +1,12 @@
 """Builders for writes and conditions. They are immutable: each method returns a new object."""
 
 from collections.abc import Mapping
-from dataclasses import dataclass
+from dataclasses import dataclass, field, replace
+from datetime import datetime
 from typing import Any
 
 from ._errors import Invalid
-from ._types import Json, Value, encode
+from ._types import Json, Value, encode, encode_time
 
 
 @dataclass(frozen=True)
@@ -18,6 +19,8 @@ class Update:
     json: Json
     _earlier: tuple[Json, ...] = ()
     """The writes before `json`. The cluster takes each attribute once in a write."""
+    _as_of: Json = field(default_factory=dict)
+    _set_as_of: Json = field(default_factory=dict)
 
     def set(
         self, values: Mapping[str, Value | None] | None = None, /, **named: Value | None
@@ -40,19 +43,48 @@ class Update:
         """
         return self._with("copy", {attribute: _field(*source)})
 
+    def as_of(self, mark: int | datetime) -> "Update":
+        """Makes it a plain write that changes an attribute only if this is at least its mark.
+
+        A write with no `as_of` always wins, and clears the mark. A number is from 1 to 2**53 - 1.
+        A time counts as microseconds since 1970, and is invalid if it is over ten minutes ahead.
+        """
+        return replace(self, _as_of=_mark("as_of", mark))
+
+    def set_as_of(self, mark: int | datetime) -> "Update":
+        """Has a transaction leave this mark on every attribute that it writes in the entity.
+
+        A transaction always wins. Without a mark, any late write with an `as_of` overwrites it.
+        """
+        return replace(self, _set_as_of=_mark("set_as_of", mark))
+
     def _with(self, kind: str, edits: Json) -> "Update":
         others = ("set", "add", "copy") if kind == "add" else {"set", "add", "copy"} - {kind}
         if any(name in self.json.get(other, ()) for other in others for name in edits):
-            return Update({"entity": self.json["entity"], kind: edits}, (*self._earlier, self.json))
-        return Update({**self.json, kind: {**self.json.get(kind, {}), **edits}}, self._earlier)
+            json = {"entity": self.json["entity"], kind: edits}
+            return replace(self, json=json, _earlier=(*self._earlier, self.json))
+        return replace(self, json={**self.json, kind: {**self.json.get(kind, {}), **edits}})
 
     def _writes(self) -> list[Json]:
-        return [*self._earlier, self.json]
+        if self._as_of:
+            raise Invalid("a transaction always wins, and has no `as_of`; use `set_as_of`")
+        return [*self._earlier, self.json | self._set_as_of]
 
     def _plain(self) -> Json:
         if self._earlier:
             raise Invalid("only a transaction can add or copy")
-        return self.json
+        if self._set_as_of:
+            raise Invalid("only a transaction has a `set_as_of`; use `as_of`")
+        return self.json | self._as_of
+
+
+def _mark(name: str, mark: int | datetime) -> Json:
+    if isinstance(mark, datetime):
+        return {f"{name}_time": encode_time(name, mark)}
+    # The cluster would take a null for no mark, and the write would then always win.
+    if not isinstance(mark, int):
+        raise TypeError(f"`{name}` takes an int or a datetime, and not {mark!r}")
+    return {name: mark}
 
 
 def update(entity: str) -> Update:

@@ -9,7 +9,17 @@ from ._core import Core, given
 from ._errors import Denied, Invalid, Refused, TooOld, final_error
 from ._resend import PROBE_TIMEOUT, Answer, Steps, list_gateways, pause, read_json, retry_after_of
 from ._session import Session
-from ._types import Change, Entry, Event, Json, Progress, SnapshotPage, parse_entities, parse_time
+from ._types import (
+    Change,
+    Entry,
+    Event,
+    Json,
+    Progress,
+    SnapshotPage,
+    parse_entities,
+    parse_marks,
+    parse_time,
+)
 
 REFUSALS_MS = 2000
 """How long a gateway may wait out refusals before it ends the stream."""
@@ -30,6 +40,8 @@ class Cursor:
         entity: str | None,
         prefix: str | None,
         share: tuple[int, int] | None,
+        marks: bool,
+        values: bool,
     ) -> None:
         if snapshot and after is not None:
             raise ValueError("give at most one of `after` and `snapshot`")
@@ -37,6 +49,7 @@ class Cursor:
         # A URL gets `str()` of each, which for a member of an enum is its name.
         entity, prefix = (it if it is None else str.__str__(it) for it in (entity, prefix))
         self._filter = given(entity=entity, prefix=prefix, share=share and f"{share[0]}/{share[1]}")
+        self._filter |= given(marks=bool(marks) or None, values=bool(values) or None)
         self._failover, self._failures = session.failover(), 0
         self._anchor = ""
         self._closure: Json | None = None
@@ -159,8 +172,9 @@ class Cursor:
             case b"snapshot":
                 is_first = self._page is None
                 self._page, self._anchor = data["next_page"], data["bookmark"]
+                entities, marks = parse_entities(data), parse_marks(data)
                 return SnapshotPage(
-                    position, parse_entities(data), is_first, data["more"], data["partial"]
+                    position, entities, is_first, data["more"], data["partial"], marks=marks
                 )
             case b"progress":
                 return Progress(position)

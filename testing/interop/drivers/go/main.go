@@ -6,6 +6,7 @@ import (
 	"encoding/base64"
 	"encoding/json"
 	"errors"
+	"maps"
 	"os"
 	"slices"
 	"strconv"
@@ -32,7 +33,9 @@ type order struct {
 	Limit                                   int
 	Writes                                  []order
 	Steps                                   [][5]any
-	Pipelined                               bool
+	Pipelined, Marks, Values                bool
+	AsOf                                    *int64     `json:"as_of"`
+	AsOfTime                                *time.Time `json:"as_of_time"`
 	After, Through                          meridian.Position
 }
 
@@ -116,6 +119,10 @@ func (d *driver) run(it order) (any, error) {
 	case "join":
 		d.JoinBookmark(it.Bookmark)
 		return nil, nil
+	case "marks":
+		return d.marks(ctx, it.Entity), nil
+	case "follow":
+		return d.follow(ctx, it)
 	case "snapshot":
 		return d.snapshot(ctx, it)
 	case "watch":
@@ -188,6 +195,50 @@ func (d *driver) watch(ctx context.Context, it order) (seen []meridian.Position,
 	return seen, nil
 }
 
+func cells(values meridian.Values, marks meridian.Marks) any {
+	copied := meridian.Marks{}
+	maps.Copy(copied, marks)
+	return map[string]any{"values": maps.Clone(values), "marks": copied}
+}
+
+func (d *driver) marks(ctx context.Context, key string) []any {
+	read := must(d.Read(ctx, meridian.Recent(), []string{key}))
+	found, history := []any{cells(read.Entities[key], read.Marks[key])}, [][]any{}
+	for page, err := range d.ScanWithMarks(ctx, key, meridian.Paging{}) {
+		found = append(found, cells(must(page, err).Entities[key], page.Marks[key]))
+	}
+	for page, err := range d.History(ctx, key, meridian.Paging{}) {
+		for _, change := range must(page, err).Items {
+			history = append(history, []any{orNull(change.AsOf), orNull(change.SetAsOf)})
+		}
+	}
+	return append(found, history)
+}
+
+func (d *driver) follow(ctx context.Context, it order) (states []any, _ error) {
+	var values meridian.Values
+	var marks meridian.Marks
+	filter := meridian.Filter{Entity: it.Entity, Marks: it.Marks, Values: it.Values}
+	for event, err := range d.Watch(ctx, filter, meridian.FromSnapshot()) {
+		switch event := event.(type) {
+		case meridian.SnapshotPage:
+			values, marks = event.Entities[it.Entity], event.Marks[it.Entity]
+			must(d.writeMany(ctx, it))
+		case meridian.Entry:
+			if write := event.Writes[0]; write.Values != nil {
+				values, marks = write.Values, write.Marks
+			} else {
+				values, marks = write.Apply(values, marks)
+			}
+			states = append(states, cells(values, marks))
+		}
+		if err != nil || len(states) == len(it.Writes) {
+			return states, err
+		}
+	}
+	panic("a watch ends only with an error")
+}
+
 func (d *driver) snapshot(ctx context.Context, it order) (sizes []int, _ error) {
 	for event, err := range d.Watch(ctx, meridian.Filter{Prefix: it.Prefix}, meridian.FromSnapshot()) {
 		if err != nil {
@@ -252,6 +303,8 @@ func (d *driver) runSteps(ctx context.Context, tx *meridian.Tx, steps [][5]any) 
 			}
 		case "set":
 			tx.Write(meridian.Entity(key).Set(name, decode(step[3])))
+		case "set_as_of":
+			tx.Write(meridian.Entity(key).Set(name, decode(step[3])).SetAsOf(decode(step[4]).(int64)))
 		case "add":
 			tx.Write(meridian.Entity(key).Add(name, decode(step[3])))
 		case "copy":
@@ -274,14 +327,19 @@ func (o order) plain() meridian.Update {
 	for name, value := range o.Set {
 		update = update.Set(name, decode(value))
 	}
+	if o.AsOf != nil {
+		return update.AsOf(*o.AsOf)
+	} else if o.AsOfTime != nil {
+		return update.AsOfTime(*o.AsOfTime)
+	}
 	return update
 }
 
-func orNull(position meridian.Position) any {
-	if position == 0 {
+func orNull[T meridian.Position | int64](number T) any {
+	if number == 0 {
 		return nil
 	}
-	return position
+	return number
 }
 
 func decode(value any) any {

@@ -323,7 +323,8 @@ final class Delivery {
       throw new JsonObject.Malformed(
           "it has " + positions.size() + " results for " + sent.size() + " writes");
     }
-    // If the bookmark was good, a write that is invalid now was invalid in every send.
+    // If the bookmark was good, a write that is invalid now was invalid in every send. But each
+    // gateway judges an `as_of_time` by its own clock, so another may have taken such a write.
     boolean isBookmarkGood = failures.contains(null);
     boolean mayRestamp = restamps < MOST_RESTAMPS;
     boolean hasRestamped = false;
@@ -345,7 +346,9 @@ final class Delivery {
       boolean endsDoubt =
           why.inEverySend()
               || (isSettling && why.isForgottenId())
-              || (isBookmarkGood && why.code() == Failure.Code.INVALID);
+              || (isBookmarkGood
+                  && why.code() == Failure.Code.INVALID
+                  && !part.body.containsKey("as_of_time"));
       if (!why.isFinal()) {
         retryAfter = Collections.max(List.of(retryAfter, why.retryAfter()));
       } else if (part.takesNewStamp() && mayRestamp) {

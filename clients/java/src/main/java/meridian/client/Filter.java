@@ -3,7 +3,12 @@ package meridian.client;
 import java.util.HashMap;
 import java.util.Map;
 
-/** Which entities a watch follows. It is immutable. */
+/**
+ * Which entities a watch follows, and what it is told of them. It is immutable.
+ *
+ * <p>Without {@link #withValues} or {@link #withMarks}, a watch throws an {@link
+ * InvalidRequestException} at the first write that has an {@link Update#asOf}, which may have lost.
+ */
 public final class Filter {
   /** The watch's parameters. */
   final Map<String, String> parameters;
@@ -36,9 +41,26 @@ public final class Filter {
     if (index < 0 || index >= count) {
       throw new InvalidRequestException("there is no share " + index + " of " + count);
     }
-    var narrowed = new HashMap<>(parameters);
-    narrowed.put("share", index + "/" + count);
-    return new Filter(narrowed);
+    return with("share", index + "/" + count);
+  }
+
+  /** Has each write come with the {@linkplain Write#values state} in which it leaves its entity. */
+  public Filter withValues() {
+    return with("values", "true");
+  }
+
+  /**
+   * Says that the follower knows that a write may have lost, as {@link Entity#after} does. A
+   * snapshot then also has the marks of removed attributes, and entities that have only those.
+   */
+  public Filter withMarks() {
+    return with("marks", "true");
+  }
+
+  private Filter with(String name, String value) {
+    var all = new HashMap<>(parameters);
+    all.put(name, value);
+    return new Filter(all);
   }
 
   /** A key that whoever may follow these entities may read. */

@@ -61,7 +61,10 @@ public final class Meridian implements AutoCloseable {
     return new Meridian(session, timeout, attempts, true);
   }
 
-  /** Sets attributes of one entity, whatever they held, and returns the write's position. */
+  /**
+   * Sets attributes of one entity, and returns the write's position. It replaces whatever they
+   * held, unless it has an {@link Update#asOf}.
+   */
   public long write(Update update) {
     return prepareWrite(update).sendOnce(deadline());
   }
@@ -208,9 +211,21 @@ public final class Meridian implements AutoCloseable {
 
   /** Lists the whole entities whose keys start with a prefix, in order. It needs no index. */
   public Listing<Entity> scan(String prefix) {
+    return scan(Map.of("prefix", prefix));
+  }
+
+  /**
+   * Like {@link #scan}, but also gives the {@linkplain Entity#marks marks} of removed attributes,
+   * and entities that have only those.
+   */
+  public Listing<Entity> scanWithMarks(String prefix) {
+    return scan(Map.of("prefix", prefix, "marks", true));
+  }
+
+  private Listing<Entity> scan(Map<String, Object> question) {
     return listing(
         "scan",
-        Map.of("prefix", prefix),
+        question,
         Entity::joinedWith,
         answer -> Entity.allFromJson(answer.object("entities")));
   }

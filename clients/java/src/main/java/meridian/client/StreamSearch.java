@@ -145,9 +145,9 @@ final class StreamSearch {
   }
 
   private void follow(Filter filter, Consumer<Event.Entry> visitor) {
-    try (var watch =
-        new Watch(
-            session, filter, Cursor.after(lookAfter), Duration.ofNanos(deadline.nanosLeft()))) {
+    // It looks only for ids and possible keys, so it does not matter whether a write has lost.
+    Duration timeout = Duration.ofNanos(deadline.nanosLeft());
+    try (var watch = new Watch(session, filter.withMarks(), Cursor.after(lookAfter), timeout)) {
       long through = lookAfter;
       while (through < last && positions.contains(OptionalLong.empty())) {
         Event event = watch.next(deadline);

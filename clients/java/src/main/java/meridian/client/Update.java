@@ -1,5 +1,6 @@
 package meridian.client;
 
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -24,7 +25,20 @@ public final class Update {
   final boolean removesEntity;
   final List<Edit> edits;
 
-  Update(String key, Field pointer, boolean removesEntity, List<Edit> edits) {
+  /** A number or a time, under the name {@code as_of} or {@code set_as_of}. */
+  final Map<String, Object> marks;
+
+  private Update(String key, Field pointer, boolean removesEntity, List<Edit> edits) {
+    this(key, pointer, removesEntity, edits, Map.of());
+  }
+
+  Update(
+      String key,
+      Field pointer,
+      boolean removesEntity,
+      List<Edit> edits,
+      Map<String, Object> marks) {
+    this.marks = marks;
     this.key = key;
     this.pointer = pointer;
     this.removesEntity = removesEntity;
@@ -79,12 +93,60 @@ public final class Update {
     return with(List.of(new Edit.Copy(attribute, Objects.requireNonNull(source, "source"))));
   }
 
+  /**
+   * Makes it a plain write that changes an attribute only if this number, from 1 to 2<sup>53</sup>
+   * - 1, is at least that attribute's {@linkplain Entity#marks mark}. <b>A write with no {@code
+   * asOf} always wins, and clears the mark.</b>
+   */
+  public Update asOf(long version) {
+    return withMark("as_of", version);
+  }
+
+  /**
+   * Like {@link #asOf(long)}, with the microseconds since 1970. A time that is over ten minutes
+   * ahead of the gateway's clock is invalid.
+   */
+  public Update asOf(Instant time) {
+    return withMark("as_of", Objects.requireNonNull(time, "time"));
+  }
+
+  /**
+   * In a transaction, which always wins, leaves this mark on every attribute that the transaction
+   * writes in the entity. Without one, any late write with an {@link #asOf} overwrites those.
+   */
+  public Update setAsOf(long version) {
+    return withMark("set_as_of", version);
+  }
+
+  /** Like {@link #setAsOf(long)}, with a time as for {@link #asOf(Instant)}. */
+  public Update setAsOf(Instant time) {
+    return withMark("set_as_of", Objects.requireNonNull(time, "time"));
+  }
+
+  private Update withMark(String name, Object mark) {
+    var all = new HashMap<>(marks);
+    all.put(name, mark);
+    return new Update(key, pointer, removesEntity, edits, all);
+  }
+
+  private Map<String, Object> addMarksTo(Map<String, Object> write) {
+    marks.forEach(
+        (name, mark) -> {
+          if (mark instanceof Instant time) {
+            write.put(name + "_time", time.toString());
+          } else {
+            write.put(name, mark);
+          }
+        });
+    return write;
+  }
+
   private Update with(List<Edit> added) {
     added.forEach(edit -> Objects.requireNonNull(edit.attribute(), "attribute"));
     var all = new ArrayList<Edit>(edits.size() + added.size());
     all.addAll(edits);
     all.addAll(added);
-    return new Update(key, pointer, removesEntity, all);
+    return new Update(key, pointer, removesEntity, all, marks);
   }
 
   /** The body of a plain write. */
@@ -102,13 +164,23 @@ public final class Update {
       throw new InvalidRequestException(
           "only writeIf and transact can add, copy, remove an entity or follow a key");
     }
-    return Json.object("entity", key, "set", values);
+    if (marks.containsKey("set_as_of")) {
+      throw new InvalidRequestException("only a transaction has a setAsOf; use asOf");
+    }
+    return addMarksTo(Json.object("entity", key, "set", values));
   }
 
   /**
    * A transaction's writes. The cluster takes each attribute once in each, so there may be several.
    */
   List<Map<String, Object>> toWrites() {
+    if (marks.containsKey("as_of")) {
+      throw new InvalidRequestException("a transaction always wins, and has no asOf; use setAsOf");
+    }
+    return split();
+  }
+
+  private List<Map<String, Object>> split() {
     Object entity = pointer == null ? key : Json.object("from", pointer.toJson());
     var writes = new ArrayList<Map<String, Object>>();
     int next = 0;
@@ -123,7 +195,7 @@ public final class Update {
         addOperand(operandsByKind, edits.get(next++));
       }
       write.putAll(operandsByKind);
-      writes.add(write);
+      writes.add(addMarksTo(write));
     } while (next < edits.size());
     return writes;
   }
@@ -142,6 +214,6 @@ public final class Update {
 
   @Override
   public String toString() {
-    return toWrites().toString();
+    return split().toString();
   }
 }

@@ -4,20 +4,39 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.LinkedHashMap;
 import java.util.Map;
+import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.Set;
 
 /**
- * What one entry of the log did to one entity.
+ * What one entry of the log did to one entity. With an {@code asOf} it is only what was asked for,
+ * and may have lost on any attribute: see {@link Entity#after}.
  *
  * @param removed whether the whole entity was removed, before the other changes
  * @param set the attributes that were given values
  * @param unset the attributes that were removed
+ * @param asOf a plain write's {@link Update#asOf}, as a number
+ * @param setAsOf a transaction's {@link Update#setAsOf}, as a number
+ * @param values the whole entity just after the entry, in a watch {@linkplain Filter#withValues
+ *     with values}
  */
-public record Write(String key, boolean removed, Map<String, Value> set, Set<String> unset) {
+public record Write(
+    String key,
+    boolean removed,
+    Map<String, Value> set,
+    Set<String> unset,
+    OptionalLong asOf,
+    OptionalLong setAsOf,
+    Optional<Entity> values) {
   /** Copies the attributes. */
   public Write {
     set = Collections.unmodifiableMap(new LinkedHashMap<>(set));
     unset = Set.copyOf(unset);
+  }
+
+  /** Makes one that has no mark and no values. */
+  public Write(String key, boolean removed, Map<String, Value> set, Set<String> unset) {
+    this(key, removed, set, unset, OptionalLong.empty(), OptionalLong.empty(), Optional.empty());
   }
 
   static Write fromJson(String key, JsonObject write) {
@@ -33,6 +52,14 @@ public record Write(String key, boolean removed, Map<String, Value> set, Set<Str
       }
     }
     return new Write(
-        key, write.isTrue("remove"), set, unset.isEmpty() ? Set.of() : Set.copyOf(unset));
+        key,
+        write.isTrue("remove"),
+        set,
+        unset.isEmpty() ? Set.of() : Set.copyOf(unset),
+        write.optionalInteger("as_of"),
+        write.optionalInteger("set_as_of"),
+        write.has("values")
+            ? Optional.of(Entity.fromJson(key, write.object("values")))
+            : Optional.empty());
   }
 }

@@ -58,7 +58,8 @@ final class WriteSet {
             edit instanceof Edit.Copy copy && isWritten(copy.source())
                 ? new Edit.Assign(copy.attribute(), get(copy.source()))
                 : edit);
-    updates.add(new Update(key, key == null ? update.pointer : null, update.removesEntity, edits));
+    Field unresolved = key == null ? update.pointer : null;
+    updates.add(new Update(key, unresolved, update.removesEntity, edits, update.marks));
   }
 
   /** Reads attributes that have been fetched. With none named, it reads the whole entity. */

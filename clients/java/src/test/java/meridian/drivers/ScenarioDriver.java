@@ -8,10 +8,12 @@ import java.io.InputStreamReader;
 import java.io.PrintStream;
 import java.nio.charset.StandardCharsets;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Base64;
 import java.util.HashMap;
+import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -21,6 +23,7 @@ import java.util.function.Function;
 import java.util.stream.Stream;
 import meridian.client.Ack;
 import meridian.client.At;
+import meridian.client.Change;
 import meridian.client.Condition;
 import meridian.client.ContendedException;
 import meridian.client.Cursor;
@@ -48,6 +51,7 @@ import meridian.client.UnknownOutcomeException;
 import meridian.client.Update;
 import meridian.client.Value;
 import meridian.client.Watch;
+import meridian.client.Write;
 import meridian.client.WriteResult;
 
 /**
@@ -160,6 +164,15 @@ public final class ScenarioDriver {
         db.joinBookmark(order.get("bookmark").asText());
         yield null;
       }
+      case "marks" ->
+          List.of(
+              cells(db.get(key)),
+              cells(db.scanWithMarks(key).stream().findFirst().orElseThrow()),
+              db.history(key).stream()
+                  .map(change -> ((Change.Written) change).write())
+                  .map(write -> List.of(write.asOf(), write.setAsOf()))
+                  .toList());
+      case "follow" -> follow(db, key, order);
       case "snapshot" -> snapshot(db, prefix);
       case "watch" -> watch(db, prefix, order.get("after").asLong(), order.get("through").asLong());
       default -> throw new IllegalArgumentException(order.toString());
@@ -169,6 +182,32 @@ public final class ScenarioDriver {
   private Object send(Request<?> request) {
     unsettled = request;
     return request.send();
+  }
+
+  private static Map<String, Object> cells(Entity entity) {
+    var values = new HashMap<String, Object>();
+    entity.attributes().forEach((name, value) -> values.put(name, toJson(value)));
+    return Map.of("values", values, "marks", entity.marks());
+  }
+
+  private static List<Object> follow(Meridian db, String key, JsonNode order) {
+    Filter filter = Filter.key(key);
+    filter = order.path("marks").asBoolean() ? filter.withMarks() : filter;
+    filter = order.path("values").asBoolean() ? filter.withValues() : filter;
+    var states = new ArrayList<Object>();
+    try (Watch watch = db.watch(filter, Cursor.snapshot())) {
+      Iterator<Event> events = watch.iterator();
+      Entity state = ((Event.SnapshotPage) events.next()).entities().get(0);
+      db.writeMany(each(order.get("writes"), ScenarioDriver::update), Ack.GLOBAL);
+      while (states.size() < order.get("writes").size()) {
+        if (events.next() instanceof Event.Entry entry) {
+          Write write = entry.writes().get(0);
+          state = write.values().orElse(state.after(write));
+          states.add(cells(state));
+        }
+      }
+    }
+    return states;
   }
 
   private static List<Integer> snapshot(Meridian db, String prefix) {
@@ -245,6 +284,8 @@ public final class ScenarioDriver {
         }
       }
       case "set" -> tx.write(set(Update.of(key), name, operand));
+      case "set_as_of" ->
+          tx.write(set(Update.of(key), name, operand).setAsOf(step.get(4).asLong()));
       case "add" -> tx.write(Update.of(key).add(name, step.get(3).numberValue()));
       case "copy" ->
           tx.write(
@@ -267,7 +308,10 @@ public final class ScenarioDriver {
     for (Map.Entry<String, JsonNode> field : write.get("set").properties()) {
       update = set(update, field.getKey(), value(field.getValue()));
     }
-    return update;
+    if (write.has("as_of_time")) {
+      return update.asOf(Instant.parse(write.get("as_of_time").asText()));
+    }
+    return write.has("as_of") ? update.asOf(write.get("as_of").asLong()) : update;
   }
 
   private static Query query(JsonNode where) {
