@@ -187,6 +187,7 @@ Triples are east / central / west, in ms. The least that physics allows a commit
 - [client-transport](client-transport.md): a session on an upgraded connection. *Protobuf on it is superseded by cost-of-a-call.*
 - [many-writes](many-writes.md): one call, taken apart at the front door, with an id for each write.
 - [client-resends](client-resends.md): telling a slow gateway from a stopped one.
+- [quiet-clients](quiet-clients.md): a refusal about the whole region holds calls at the client, or sends them to another region.
 - [hedged-calls](hedged-calls.md): a client goes round a stalled gateway within milliseconds.
 - [python-client](python-client.md): HTTP, and one set of rules for blocking and asyncio.
 - [python-connections](python-connections.md): each call borrows its own connection, from its event loop's pool.
