@@ -23,6 +23,7 @@ mod rebuilding;
 mod replacing;
 mod resharding;
 mod restoring;
+mod slow_node;
 mod stalls;
 mod stopping;
 mod unread_output;

@@ -7,6 +7,7 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use meridian_model::{Cluster, Instant, Peer};
+use meridian_protocol::timing::HEARTBEAT;
 use meridian_protocol::{Effect, GatewayPing, Message, PeerPing, SendTo, SlowMachineReport};
 
 use super::{REPORT_LIFE, is_understood};
@@ -18,6 +19,9 @@ const FACTOR: u32 = 3;
 const MARGIN: Duration = Duration::from_millis(4);
 /// One round trip counts for at most this many times that limit, so a single pause names nobody.
 const LONGEST_SAMPLE: u32 = 4;
+/// A role that is silent for this long has missed pings. The silence then counts as this many round trips.
+const STALL: Duration = Duration::from_millis(250);
+const STALL_WEIGHT: u32 = 3;
 /// A machine stays named for this long after it was last over two thirds of the limit.
 const NAMED_FOR: Duration = Duration::from_secs(10);
 /// At most one machine in so many is named, or one in a smaller region.
@@ -32,8 +36,8 @@ const OWN_LOAD_MARGIN: f64 = 100.0;
 #[derive(Debug, Default)]
 struct RoleRecord {
     heard: Instant,
-    /// The last round trip since the hub's heartbeat. A burst of late pings counts only once.
-    sample: Option<Duration>,
+    /// The longest round trip since the hub's heartbeat, and its weight. A burst of late pings counts once.
+    sample: Option<(Duration, u32)>,
     mean_round_trip: Option<Duration>,
     /// The means of a gateway's [`GatewayPing::running`] and [`GatewayPing::busy`].
     running: f64,
@@ -60,9 +64,11 @@ impl OutlierDetector {
             Message::GatewayPing(ping) => (ping.echo, Some(*ping)),
             _ => return,
         };
-        let role = self.roles.entry(from).or_default();
-        role.heard = now;
-        role.sample = echo.map(|echo| now - echo).or(role.sample);
+        let role =
+            self.roles.entry(from).or_insert(RoleRecord { heard: now, ..Default::default() });
+        let silence = now - std::mem::replace(&mut role.heard, now);
+        let stall = (silence >= STALL).then(|| (silence - HEARTBEAT, STALL_WEIGHT));
+        role.sample = role.sample.max(stall.or(echo.map(|echo| (now - echo, 1))));
         if let Some(GatewayPing { running, busy, .. }) = load {
             role.running += (f64::from(running) - role.running) / f64::from(AVERAGED);
             role.busy += (f64::from(busy) - role.busy) / f64::from(AVERAGED);
@@ -97,10 +103,10 @@ impl OutlierDetector {
     fn round_trips_of_machines(&mut self, cluster: &Cluster) -> Vec<(usize, Duration)> {
         let (mut machines, longest) = (BTreeMap::new(), LONGEST_SAMPLE * self.limit.max(MARGIN));
         for (peer, role) in &mut self.roles {
-            if let Some(sample) = role.sample.take() {
+            if let Some((sample, weight)) = role.sample.take() {
                 // A role that is new starts from zero, so that it is named only on evidence.
                 let mean = role.mean_round_trip.get_or_insert_default();
-                *mean = (*mean * (AVERAGED - 1) + sample.min(longest)) / AVERAGED;
+                *mean = (*mean * (AVERAGED - weight) + sample.min(longest) * weight) / AVERAGED;
             }
             if let Some((machine, mean)) = cluster.host(*peer).zip(role.mean_round_trip) {
                 let least: &mut Duration = machines.entry(machine).or_insert(mean);

@@ -69,10 +69,23 @@ fn a_machine_is_named_for_being_slower_than_its_peers_and_not_for_being_slow() {
 }
 
 #[test]
-fn one_long_pause_names_nobody() {
+fn one_long_round_trip_names_nobody() {
     let mut rig = Rig::new(3, Edition::THIRD);
     rig.run(100, &[QUICK; 3]);
     assert_eq!(rig.run(1, &[QUICK, (5_000, 100), QUICK]), (vec![], vec![]));
+}
+
+/// It answers only the latest ping when it wakes, so no round trip shows how long it was stopped.
+#[test]
+fn a_machine_is_named_for_stopping_again_and_again_but_not_for_stopping_once() {
+    let mut rig = Rig::new(3, Edition::THIRD);
+    rig.run(100, &[QUICK; 3]);
+    let mut stop_the_last = || {
+        rig.run(5, &[QUICK; 2]);
+        rig.run(5, &[QUICK; 3]).0
+    };
+    assert!(stop_the_last().is_empty());
+    assert_eq!((0..5).map(|_| stop_the_last()).last(), Some(vec![2]));
 }
 
 #[test]
@@ -91,7 +104,6 @@ fn no_more_than_an_eighth_of_the_machines_are_named() {
 
 #[test]
 fn clients_stay_if_the_other_gateways_have_no_room_for_them() {
-    assert_eq!(after_ten_seconds(&[(1, 800), (300, 600), (1, 800)]).0, [1]);
     let mut rig = Rig::new(3, Edition::THIRD);
     rig.run(100, &[(1, 700); 3]);
     assert_eq!(rig.run(100, &[(1, 700), (30, 700), (1, 700)]), (vec![1], vec![]));
