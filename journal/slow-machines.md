@@ -46,7 +46,7 @@ The experiment is [stall-handovers.patch](stall-handovers.patch), which applies 
 | only hubs | 0, 1, 0, 1 | 159, 136, 140, 193; 293, 260, 256, 424 | 209, 152, 151, 231 |
 | nobody | 0, 1, 0, 0 | 159, 136, 140, 197; 293, 260, 256, 389 | 209, 152, 151, 232 |
 
-The simulator has as many handovers for each group as the real fleet had. They cost 11 ms on one seed, and saved 86 on another. When all machines were equally noisy there were none, on two seeds.
+The simulator has about as many handovers for each group as the real fleet had. They cost 11 ms on one seed, and saved 86 on another. When all machines were equally noisy there were none, on two seeds.
 A leader compares itself with only two replicas, so it moves for a difference that is too small to name a machine. It also sees its disk, which no ping does. The simulator does not charge a new leader for opening connections.
 
 ## What else was not deleted
@@ -56,7 +56,7 @@ A leader compares itself with only two replicas, so it moves for a difference th
 
 ## Found on the way
 
-- A role answers only the latest ping when it wakes, so no round trip is longer than a heartbeat, however long the stall. A machine that stopped for half of every second was not named. A silence now counts as three long round trips.
+- A role answers only the latest ping when it wakes, so no round trip is longer than a heartbeat, however long the stall. A machine that stopped for half of every second would not have been named. A silence now counts as three long round trips.
 - A call of many writes reaches the gateway in parts, and the libraries move only if all of it is refused. So a connection's calls that arrive together fare alike.
 
 ## Limits

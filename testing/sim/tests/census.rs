@@ -88,6 +88,18 @@ fn the_cluster_that_is_advised_for_the_peak_sends_its_stores_few_bytes() {
     assert!(census.bytes_to_stores < census.bytes / 10.0);
 }
 
+/// With small disks the peak needs more cells than its work does, and so more packets.
+#[test]
+fn the_whole_peak_takes_a_quarter_of_a_million_packets_on_machines_of_four_cores() {
+    let size = MachineSize { cores: 4, disk_gb: 200 };
+    let input = PlanInput::new(ExpectedLoad::PEAK);
+    let plan = plan_for_size(ClusterId(1), &input, &["east", "central", "west"], size).unwrap();
+    let attributes = ExpectedLoad::PEAK.writes();
+    let load = ExpectedLoad { attributes, attributes_per_write: 1.0, ..ExpectedLoad::PEAK };
+    let census = take(plan.with_attributes(Attributes::freight()).cluster, load, 200);
+    assert!(census.packets <= 250_000.0 && census.query_packets <= 140_000.0);
+}
+
 /// The limits of several tests would be too easy for a smaller layout.
 #[test]
 fn eleven_per_region_is_three_hubs_and_eight_like_workers() {
