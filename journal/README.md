@@ -177,6 +177,7 @@ Triples are east / central / west, in ms. The least that physics allows a commit
 - [fewer-packets](fewer-packets.md): what packets cost between machines, and sending fewer.
 - [one-beat](one-beat.md): a census of packets, one beat for plain writes, and which paces beat their own absence.
 - [a-longer-beat](a-longer-beat.md): 20 ms past four workers, foreign batches that share packets, and one thread for a light worker.
+- [slow-machines](slow-machines.md): hubs name a machine that is far slower than its peers, and why handovers for stalls stay.
 - [queries-linger](queries-linger.md): gets wait 2 ms for others to the same machine, and why a shared round lost.
 - [a-thousand-nodes](a-thousand-nodes.md): wider paces and express gateways, counted in the simulator.
 - [planner](planner.md): one layout, and costs that are fitted to runs.

@@ -24,6 +24,9 @@ Each figure is thousands of frames a second: in all, and for queries.
 Transactions' p99 moved by up to 2.5 ms either way between any two rows. That is the census's noise over its 200 ms, so it could not show a smaller effect.
 The options that lost are in [query-rounds.patch](query-rounds.patch), which applies to 3f7af937.
 
+With [the planner's cells](cells.md) and all the later changes, the cluster that is advised for the peak on four cores and 200 GB sends 195,000 frames a second, and a test holds it to 250,000.
+**With disks of 22 GB it sent 330,000, which misses that goal.** It needs ten cells for their disks, and 120,000 of its frames are transactions' reads, which may not wait. Searches and watches were 17,000, so they were left alone.
+
 ## Why this one
 
 - **A timer for each machine beats a shared beat.** Its wait begins with a query, so no part of it is spent with nothing to send. For the same p99 it saves a third more.
