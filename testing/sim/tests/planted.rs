@@ -309,11 +309,6 @@ fn an_index_that_takes_every_write_for_a_winner() {
 }
 
 #[test]
-fn a_compaction_that_brings_a_cleared_mark_back() {
-    assert_caught_from(MARKS, Bug::CompactAwayClearing, "wrong state");
-}
-
-#[test]
 fn a_large_entity_in_which_late_writes_win() {
     assert_caught_from(MARKS, Bug::SplitIgnoresMarks, "wrong state");
 }

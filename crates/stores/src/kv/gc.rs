@@ -128,3 +128,72 @@ impl CompactionFilter for VersionGc {
         self.horizon.oldest
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use meridian_model::ValueRef;
+
+    use super::*;
+    use crate::kv::merge::RowMerger;
+    use crate::kv::row::AttributeRef;
+
+    /// Each is a removal or a value, with one of five precedences.
+    const KINDS: usize = 10;
+    const ROWS: u32 = 4;
+
+    fn delta(kind: usize, position: Position) -> Vec<u8> {
+        let [low, high] = [1, 2].map(|number| Mark::new(number).unwrap());
+        let (yields, overrides) = (Precedence::Yields, Precedence::Overrides);
+        let precedences =
+            [Precedence::Unmarked, yields(low), yields(high), overrides(low), overrides(high)];
+        let (value, mut row) = (ValueRef::Integer(position.0 as i64), Vec::new());
+        row::begin_delta(precedences[kind / 2], &mut row);
+        row::put_cell(AttributeRef::Column(0), kind.is_multiple_of(2).then_some(value), &mut row);
+        row
+    }
+
+    /// The attribute as a get finds it, unless it is a tombstone.
+    fn merged(rows: &[(Position, Vec<u8>)]) -> Option<(Position, Option<Mark>, Vec<u8>)> {
+        let mut merge = RowMerger::default();
+        rows.iter().for_each(|(position, row)| merge.add(*position, row, |_| true).unwrap());
+        let (version, mark, whole) = merge.cells().next()?;
+        let cell = row::RawCell::take(version, mark, &mut { whole }).unwrap();
+        (!cell.is_tombstone()).then(|| (version, mark, whole.to_vec()))
+    }
+
+    #[test]
+    fn no_compaction_changes_a_value_or_a_mark_whichever_rows_it_sees() {
+        let horizon = Horizon { oldest: Position(9), removals_after: Position(9) };
+        let all = (1 << ROWS) - 1;
+        let passes = (1..=all)
+            .map(|seen| (seen, CompactionScope::Some))
+            .chain([(all, CompactionScope::Oldest)]);
+        for (seen, scope) in passes {
+            for number in 0..KINDS.pow(ROWS) {
+                let row = |nth: u32| {
+                    let position = Position((ROWS - nth).into());
+                    (position, delta(number / KINDS.pow(nth) % KINDS, position))
+                };
+                let (before, mut after) = (Vec::from_iter((0..ROWS).map(row)), Vec::new());
+                let mut gc = VersionGc::new(horizon, scope, VisibleSplits::default());
+                for (nth, (position, row)) in before.iter().cloned().enumerate() {
+                    let is_seen = seen & 1 << nth != 0;
+                    match is_seen.then(|| gc.decide(&row::key("e"), position, &row)) {
+                        None | Some(FilterDecision::Keep) => after.push((position, row)),
+                        Some(FilterDecision::Replace(rest)) => after.push((position, rest)),
+                        Some(FilterDecision::Remove) => {}
+                    }
+                }
+                assert_eq!(merged(&after), merged(&before), "{before:?}, of which it saw {seen:b}");
+                assert!(scope == CompactionScope::Some || after.len() <= 2, "it kept {after:?}");
+            }
+        }
+    }
+
+    #[test]
+    #[should_panic(expected = "of which it saw")]
+    fn a_compaction_that_brings_a_cleared_mark_back_is_caught() {
+        meridian_protocol::planted::plant(Some(Bug::CompactAwayClearing));
+        no_compaction_changes_a_value_or_a_mark_whichever_rows_it_sees();
+    }
+}
