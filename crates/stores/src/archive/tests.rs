@@ -682,3 +682,27 @@ fn a_folder_that_another_program_leaves_among_the_objects_is_left_alone() {
     assert_eq!(writes_to(&open(), "shipment/1", Position(7)), 1);
     assert!(stranger.exists());
 }
+
+#[test]
+fn a_get_reads_back_only_as_far_as_a_mark_that_could_have_won() {
+    let disk = MemoryDisk::default();
+    let archive = open(&disk).unwrap();
+    let scan = |as_of: i64| {
+        let write = set("shipment/1", "weight", as_of);
+        let as_of = meridian_model::AsOf::number(as_of as u64).unwrap();
+        save(&archive, [Write { changes: write.changes.with_as_of(as_of), ..write }]).unwrap();
+    };
+    let get = || {
+        let (archive, meter) = (open(&disk).unwrap(), crate::QueryMeter::default());
+        let answer =
+            archive.answer_under(&meter, archive.applied().position, &get_all("shipment/1"));
+        let Ok(QueryAnswer::Entities { entities, .. }) = answer else { panic!("{answer:?}") };
+        (entities[0].value("weight").cloned(), meter.spent())
+    };
+    (101..=200).for_each(scan);
+    let (newest, in_order) = get();
+    (1..=100).for_each(scan);
+    let (still_newest, after_late_scans) = get();
+    assert_eq!([newest, still_newest], [Some(200.into()), Some(200.into())]);
+    assert!(4 * in_order < after_late_scans, "{in_order} and {after_late_scans}");
+}
