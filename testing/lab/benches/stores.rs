@@ -1,8 +1,11 @@
 //! What one copy of a store spends on a write, and how far behind it falls:
-//! `cargo bench -p meridian-lab --bench stores -- KIND SHIPMENTS SECONDS SPEED MIB`.
+//! `cargo bench -p meridian-lab --bench stores -- KIND SHIPMENTS SECONDS SPEED MIB MARKS`.
 //!
 //! The copy is fed an eighth of the peak's plain writes, on a real disk, while a second thread saves
 //! and a third compacts. With a `SPEED` above 1, the log's time runs that much faster than the clock.
+//!
+//! With `MARKS` at 1, each write has an `as_of` from the last two seconds. At 2, every shipment is
+//! also given old marks first, and the run ends with the backlog of a region that was cut off for all of it.
 
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
 use std::thread;
@@ -10,7 +13,8 @@ use std::time::{Duration, Instant};
 
 use meridian_freight::{EntityKind::Shipment, Freight, Recipe, Zipfian};
 use meridian_model::{
-    Attributes, Buckets, Date, Entry, LogTime, Position, Region, RequestId, StoreKind, Write,
+    AsOf, Attributes, Buckets, Changes, Date, Entry, Key, LogTime, Position, Region, RequestId,
+    StoreKind, Write,
 };
 use meridian_protocol::records::FeedBatch;
 use meridian_stores::{Medium, SaveUrgency, Store, StoreSpec, Tuning};
@@ -24,6 +28,8 @@ static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
 const FOLD: Duration = Duration::from_millis(10);
 const WRITES_PER_FOLD: u64 = 312;
 const FIRST_POSITION: Position = Position(400_000_000_000_000);
+/// When the run begins, in microseconds since 1970.
+const START: u64 = 1_800_000_000_000_000;
 
 fn main() {
     let arguments = Vec::from_iter(std::env::args().skip(1).filter(|it| it != "--bench"));
@@ -33,17 +39,31 @@ fn main() {
     let freight = Freight::new(Recipe::new(1, number(1, 1_000_000).into(), 1)).unwrap();
     let tuning = Tuning::within((number(4, 1_024) as usize) << 20);
     for kind in StoreKind::ALL.into_iter().filter(is_wanted) {
-        measure(kind, tuning, &freight, 100 * number(2, 30), number(3, 1));
+        measure(kind, tuning, &freight, (100 * number(2, 30), number(3, 1)), number(5, 0));
     }
 }
 
-fn measure(kind: StoreKind, tuning: Tuning, freight: &Freight, folds: u32, speed: u32) {
+fn measure(
+    kind: StoreKind,
+    tuning: Tuning,
+    freight: &Freight,
+    (folds, speed): (u32, u32),
+    marks: u32,
+) {
     let (folder, regions) = (tempfile::tempdir_in("/var/tmp").unwrap(), vec!["east".into()]);
     let (buckets, attributes) = (Buckets::ALL, Attributes::freight());
     let spec = StoreSpec { kind, buckets, attributes, regions, tuning };
-    let store = &*meridian_stores::open(&spec, Medium::Folder(folder.path())).unwrap();
+    let opened = meridian_stores::open(&spec, Medium::Folder(folder.path())).unwrap();
+    let store = &*opened;
     let dataset = meridian_lab::recipes().open(&freight.recipe().to_string()).unwrap();
     store.import(&*dataset, &AtomicU64::new(0)).and_then(|()| store.save()).unwrap();
+    if marks == 2 {
+        let (rng, all) = (&mut Pcg64Mcg::seed_from_u64(2), 0..freight.count(Shipment));
+        let old = all.map(|nth| {
+            (Shipment.numbered(nth).key(), freight.update(Shipment, 11, rng), START / 2)
+        });
+        apply_at_once(store, old, LogTime::ZERO);
+    }
 
     let is_over = AtomicBool::new(false);
     let repeat = |work: &dyn Fn() -> bool| {
@@ -59,7 +79,7 @@ fn measure(kind: StoreKind, tuning: Tuning, freight: &Freight, folds: u32, speed
     let (applying, stalled, lag) = thread::scope(|scope| {
         scope.spawn(|| repeat(&save));
         scope.spawn(|| repeat(&|| store.compact(None).unwrap()));
-        let fed = feed(store, freight, folds, speed);
+        let fed = feed(store, freight, (folds, speed), marks > 0);
         is_over.store(true, Relaxed);
         scope.spawn(|| store.save().unwrap());
         fed
@@ -71,11 +91,80 @@ fn measure(kind: StoreKind, tuning: Tuning, freight: &Freight, folds: u32, speed
         each(applying),
         each(elsewhere() - before),
     );
+    if marks == 2 {
+        merge_backlog(store, freight, folds);
+        store.save().unwrap();
+        let before = cpu_time(ClockId::ThreadCPUTime);
+        drop(opened);
+        let _reopened = meridian_stores::open(&spec, Medium::Folder(folder.path())).unwrap();
+        println!("{:.2} s to open it again", cpu_time(ClockId::ThreadCPUTime) - before);
+    }
+}
+
+/// A third as many writes as the run had, with times from all of it.
+fn merge_backlog(store: &dyn Store, freight: &Freight, folds: u32) {
+    let (popularity, rng) =
+        (Zipfian::new(freight.count(Shipment), 0.9).unwrap(), &mut Pcg64Mcg::seed_from_u64(3));
+    let (count, span) = (u64::from(folds) * WRITES_PER_FOLD / 3, FOLD * folds);
+    let backlog = (0..count).map(|nth| {
+        let entity = Shipment.numbered(popularity.draw(rng)).key();
+        let changes = freight.update(Shipment, rng.random_range(1..=11), rng);
+        (entity, changes, START + span.as_micros() as u64 * nth / count)
+    });
+    let (seconds, reads) = apply_at_once(store, backlog, LogTime::ZERO + span);
+    let [micros, reads] = [seconds * 1e6, reads as f64].map(|all| all / count as f64);
+    println!("a write of the backlog: {micros:.2} µs to apply, and {reads:.2} reads of a file");
+}
+
+/// Returns the seconds of CPU time that the applies took, and the reads that they made.
+fn apply_at_once(
+    store: &dyn Store,
+    mut writes: impl Iterator<Item = (Key, Changes, u64)>,
+    time: LogTime,
+) -> (f64, u64) {
+    let (mut seconds, mut reads) = (0.0, 0);
+    loop {
+        let after = store.applied().position;
+        let positions = (1..=WRITES_PER_FOLD).map(|nth| after.max(FIRST_POSITION) + nth);
+        let entries = Vec::from_iter(positions.zip(&mut writes).map(
+            |(position, (entity, changes, as_of))| {
+                let changes = changes.with_as_of(AsOf::number(as_of).unwrap());
+                Entry {
+                    position,
+                    origin: Region(0),
+                    id: None,
+                    writes: [Write { entity, removed: false, changes }].into(),
+                }
+            },
+        ));
+        let Some(through) = entries.last().map(|entry| entry.position) else {
+            return (seconds, reads);
+        };
+        let batch = [FeedBatch { after, through, time, entries, ..FeedBatch::default() }];
+        let before = (cpu_time(ClockId::ThreadCPUTime), thread_reads());
+        store.apply(store.applied().fold.next(), &batch).unwrap();
+        seconds += cpu_time(ClockId::ThreadCPUTime) - before.0;
+        reads += thread_reads() - before.1;
+        if store.save_urgency() >= SaveUrgency::Due {
+            store.save().unwrap();
+        }
+    }
+}
+
+/// The system calls by which this thread has read, whether or not the page cache had the bytes.
+fn thread_reads() -> u64 {
+    let counts = std::fs::read_to_string("/proc/thread-self/io").unwrap();
+    counts.lines().find_map(|line| line.strip_prefix("syscr: ")?.parse().ok()).unwrap()
 }
 
 /// Returns the seconds of CPU time that the applies took, how long they waited for saves in all, and
 /// the longest that a fold waited.
-fn feed(store: &dyn Store, freight: &Freight, folds: u32, speed: u32) -> (f64, Duration, Duration) {
+fn feed(
+    store: &dyn Store,
+    freight: &Freight,
+    (folds, speed): (u32, u32),
+    has_marks: bool,
+) -> (f64, Duration, Duration) {
     let popularity = Zipfian::new(freight.count(Shipment), 0.9).unwrap();
     let (rng, began) = (&mut Pcg64Mcg::seed_from_u64(1), Instant::now());
     let (mut spent, mut stalled, mut lag) = (0.0, Duration::ZERO, Duration::ZERO);
@@ -84,6 +173,9 @@ fn feed(store: &dyn Store, freight: &Freight, folds: u32, speed: u32) -> (f64, D
         let entry = |position| {
             let entity = Shipment.numbered(popularity.draw(rng)).key();
             let changes = freight.update(Shipment, rng.random_range(1..=11), rng);
+            let as_of =
+                has_marks.then(|| START + time.as_micros() as u64 - rng.random_range(0..2_000_000));
+            let changes = changes.with_as_of(as_of.and_then(|it| AsOf::number(it).ok()));
             let client = format!("depot-{}", rng.random_range(0..30_000)).into();
             let id = Some(RequestId { client, sequence: nth.into() });
             let writes = [Write { entity, removed: false, changes }].into();

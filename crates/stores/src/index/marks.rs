@@ -3,31 +3,73 @@
 //! Each mark is a row with no history, which only the writer reads. To spare it most of those reads,
 //! it keeps a *ceiling* for each hash of an entity and a column: no mark with that hash is greater.
 //! So a write that comes in order reads nothing. An index that has no marks has no ceilings either.
+//!
+//! Reading every mark at a start would take as long as the shard is large. So a coarser table of
+//! ceilings is saved instead, and stands for all the marks from before the start.
 
 use meridian_model::{Mark, Precedence, codec};
 use meridian_protocol::planted::Bug;
-use meridian_storage::engine::{Engine, KeyBuf, prefix_end};
+use meridian_storage::engine::{Engine, KeyBuf};
 use xxhash_rust::xxh3::xxh3_64;
 
 use super::rows::{ColumnId, RowTable};
 use crate::Result;
 
+/// Begins the key of each mark, and is the whole key of the saved ceilings.
 const TABLE: [u8; 1] = [RowTable::Marks as u8];
+/// With so many, a few marks that are far ahead make few writes read.
+const SAVED_CEILINGS: usize = 1_024;
+
+/// By hash, modulo its length. It is empty until it is first raised.
+#[derive(Clone, Default)]
+struct Ceilings(Vec<Option<Mark>>);
+
+impl Ceilings {
+    fn get(&self, hash: u64) -> Option<Mark> {
+        self.0[(hash as usize).checked_rem(self.0.len())?]
+    }
+
+    /// Returns whether that was needed. An empty table takes on this `length`.
+    fn raise(&mut self, hash: u64, mark: Mark, length: usize) -> bool {
+        if self.0.is_empty() {
+            self.0 = vec![None; length];
+        }
+        let slot = hash as usize % self.0.len();
+        let is_needed = self.0[slot] < Some(mark);
+        self.0[slot] = self.0[slot].max(Some(mark));
+        is_needed
+    }
+}
 
 pub(super) struct ColumnMarks {
-    /// Empty until there is a mark.
-    ceilings: Vec<Option<Mark>>,
+    before_start: Ceilings,
+    since_start: Ceilings,
+    /// The length that `since_start` is to have.
     slots: usize,
+    /// Of all the marks, for the next start.
+    coarse: Ceilings,
+    is_coarse_written: bool,
 }
 
 impl ColumnMarks {
     pub(super) fn open(engine: &dyn Engine, memory: usize) -> Result<Self> {
-        let mut marks = Self { ceilings: Vec::new(), slots: (memory / size_of::<Mark>()).max(1) };
-        for row in engine.range(&TABLE, &prefix_end(&TABLE)) {
-            let row = row?;
-            marks.raise(marks.slot(&row.key), codec::decode(&row.value)?);
+        let saved = engine.get(&TABLE)?.map(|row| codec::decode(&row)).transpose()?;
+        let coarse = Ceilings(saved.unwrap_or_default());
+        let (since_start, slots) = (Ceilings::default(), (memory / size_of::<Mark>()).max(1));
+        Ok(Self {
+            before_start: coarse.clone(),
+            since_start,
+            slots,
+            coarse,
+            is_coarse_written: true,
+        })
+    }
+
+    /// Call it before the engine is sealed.
+    pub(super) fn flush(&mut self, engine: &dyn Engine) {
+        if !std::mem::replace(&mut self.is_coarse_written, true) {
+            engine.put(&TABLE, &codec::encode(&self.coarse.0));
         }
-        Ok(marks)
     }
 
     /// Applies a write's precedence to one column of an entity, and returns whether the write won.
@@ -38,7 +80,7 @@ impl ColumnMarks {
         field: (&str, ColumnId),
         precedence: Precedence,
     ) -> Result<bool> {
-        if (self.ceilings.is_empty() && precedence == Precedence::Unmarked)
+        if (self.coarse.0.is_empty() && precedence == Precedence::Unmarked)
             || Bug::IndexLosers.is_planted()
         {
             return Ok(true);
@@ -47,15 +89,16 @@ impl ColumnMarks {
     }
 
     fn contest(&mut self, engine: &dyn Engine, key: &[u8], precedence: Precedence) -> Result<bool> {
-        let slot = self.slot(key);
-        let ceiling = self.ceilings.get(slot).copied().flatten();
+        let hash = xxh3_64(key);
+        let ceiling = self.since_start.get(hash).max(self.before_start.get(hash));
         if !precedence.replaces(ceiling)
             && !precedence.replaces(engine.get(key)?.map(|it| codec::decode(&it)).transpose()?)
         {
             return Ok(false);
         }
         if let Some(mark) = precedence.mark() {
-            self.raise(slot, mark);
+            self.since_start.raise(hash, mark, self.slots);
+            self.is_coarse_written &= !self.coarse.raise(hash, mark, SAVED_CEILINGS);
             codec::with_scratch(|value| {
                 codec::encode_into(&mark, value);
                 engine.put(key, value);
@@ -64,15 +107,6 @@ impl ColumnMarks {
             engine.delete(key);
         }
         Ok(true)
-    }
-
-    fn slot(&self, key: &[u8]) -> usize {
-        xxh3_64(key) as usize % self.slots
-    }
-
-    fn raise(&mut self, slot: usize, mark: Mark) {
-        self.ceilings.resize(self.slots, None);
-        self.ceilings[slot] = self.ceilings[slot].max(Some(mark));
     }
 }
 
