@@ -55,7 +55,7 @@ const DEFAULT_STREAMS_BYTES: usize = 64 << 20;
 pub struct Authenticator {
     policy: Arc<AuthPolicy>,
     pacer: Arc<Pacer>,
-    for_streams: Arc<MemoryBudget>,
+    for_streams: MemoryBudget,
 }
 
 enum AuthPolicy {
@@ -109,14 +109,14 @@ impl Authenticator {
     }
 
     fn new(policy: AuthPolicy) -> Self {
-        let for_streams = MemoryBudget::new(DEFAULT_STREAMS_BYTES).into();
+        let for_streams = MemoryBudget::new(DEFAULT_STREAMS_BYTES);
         Self { policy: policy.into(), pacer: Arc::default(), for_streams }
     }
 
     /// Sets the memory for what HTTP/2 connections take beyond their fixed cost.
     #[must_use]
     pub fn with_memory_for_streams(self, bytes: usize) -> Self {
-        Self { for_streams: MemoryBudget::new(bytes).into(), ..self }
+        Self { for_streams: MemoryBudget::new(bytes), ..self }
     }
 
     /// Counts a listener's places among those that the holders share.
@@ -190,10 +190,9 @@ impl ConnectionAuth {
 
     /// `None` until it has shown a good token, before which it can send little.
     pub(crate) fn stream_budget(&self) -> Option<MemoryBudget> {
-        let whole = &self.authenticator.for_streams;
-        let holder = lock(&self.tokens).stream_budget(whole.bytes);
-        (holder.is_some() || !self.is_secured())
-            .then(|| whole.of(holder, self.disconnector.clone()))
+        let tenant = lock(&self.tokens).tenant();
+        (tenant.is_some() || !self.is_secured())
+            .then(|| self.authenticator.for_streams.of(tenant, self.disconnector.clone()))
     }
 
     /// Counts what it has sent, until it shows a good token.

@@ -1,21 +1,20 @@
 //! Verified tokens: what their calls may do, and their holders' quotas on this node.
 
 use std::collections::BTreeMap;
-use std::sync::atomic::{AtomicUsize, Ordering};
-use std::sync::{Arc, Mutex, OnceLock};
-use std::time::{Duration, Instant};
+use std::sync::atomic::{AtomicU64, AtomicUsize, Ordering};
+use std::sync::{Arc, Mutex};
 
 use meridian_api::trust::{CheckedToken, Claims, Keyring, Rights};
+use meridian_flow::tenant::{RateLimit, Tenant};
 use meridian_model::api::{Call, CallResponse, Code, Error, Reply};
 use meridian_model::{Key, Outcome, Token};
 use tokio::sync::SetOnce;
 
-use crate::front::bridge::memory::HolderBudget;
 use crate::front::net::pacing::HolderId;
+use crate::front::tenant_clock;
 use crate::front::wire::errors::{CallResult, overloaded};
+use crate::lock;
 
-/// The burst of a holder's rate limit, as a time's worth of calls.
-const BURST: Duration = Duration::from_secs(1);
 /// Idle holders are forgotten each time that this many more have come.
 const SWEEP_EVERY: usize = 1_024;
 /// One in this many of a node's connections is kept for probes and administrators.
@@ -29,6 +28,7 @@ const RESERVED_PLACES: usize = 16;
 #[derive(Default)]
 pub(crate) struct HolderUsages {
     holders: Mutex<BTreeMap<(Key, u32), Arc<HolderUsage>>>,
+    next_id: AtomicU64,
     /// How many connections the node takes, and how many slots its holders have in all.
     places: AtomicUsize,
     taken: Arc<AtomicUsize>,
@@ -36,14 +36,10 @@ pub(crate) struct HolderUsages {
 
 #[derive(Default)]
 struct HolderUsage {
+    /// Names it in the ledgers of memory.
+    id: u64,
     connections: AtomicUsize,
-    /// The rate limiter's state (GCRA): when its calls so far would have ended, had they come at
-    /// exactly its rate.
-    paid_until: Mutex<Option<Instant>>,
-    /// Its part of the gateway's memory budget: for ordinary tokens, and for an administrator's.
-    budgets: [OnceLock<Arc<HolderBudget>>; 2],
-    /// The same, of the node's budget for HTTP/2 streams.
-    stream_budgets: [OnceLock<Arc<HolderBudget>>; 2],
+    rate: Mutex<RateLimit>,
 }
 
 /// One unit of a holder's connection quota, released when it is dropped.
@@ -80,7 +76,9 @@ impl HolderUsages {
         if usages.len().is_multiple_of(SWEEP_EVERY) && !usages.contains_key(&name) {
             usages.retain(|_, usage| Arc::strong_count(usage) > 1);
         }
-        Arc::clone(usages.entry(name).or_default())
+        let id = || self.next_id.fetch_add(1, Ordering::Relaxed);
+        let new = || HolderUsage { id: id(), ..HolderUsage::default() }.into();
+        Arc::clone(usages.entry(name).or_insert_with(new))
     }
 
     /// Whatever its quota, a holder leaves as many places free as it has, and the reserve. So it
@@ -117,9 +115,9 @@ impl ConnectionTokens {
         self.0.last().map(|(verified, _)| Arc::as_ptr(&verified.usage).addr())
     }
 
-    /// That holder's part of the node's `bytes` for HTTP/2 streams.
-    pub(crate) fn stream_budget(&self, bytes: usize) -> Option<Arc<HolderBudget>> {
-        self.0.last().map(|(verified, _)| verified.part_of(&verified.usage.stream_budgets, bytes))
+    /// Who is charged for what the connection takes.
+    pub(crate) fn tenant(&self) -> Option<Tenant> {
+        self.0.last().map(|(verified, _)| verified.tenant())
     }
 
     /// Verifies the `token` that a request shows, or finds it among those verified before.
@@ -197,15 +195,9 @@ impl VerifiedToken {
         self.expiry.wait().await.clone()
     }
 
-    /// Its holder's part of a gateway's `bytes`.
-    pub(crate) fn holder_budget(&self, bytes: usize) -> Arc<HolderBudget> {
-        self.part_of(&self.usage.budgets, bytes)
-    }
-
-    fn part_of(&self, parts: &[OnceLock<Arc<HolderBudget>>; 2], bytes: usize) -> Arc<HolderBudget> {
-        let is_admin = self.rights().admin;
-        let budget = || HolderBudget::new(bytes, is_admin).into();
-        Arc::clone(parts[usize::from(is_admin)].get_or_init(budget))
+    /// Who is charged for its calls.
+    pub(crate) fn tenant(&self) -> Tenant {
+        Tenant { id: self.usage.id, is_admin: self.rights().admin }
     }
 
     pub(crate) fn admit(&self, call: &mut Call) -> Result<(), Error> {
@@ -227,14 +219,9 @@ impl VerifiedToken {
 
     fn throttle(&self) -> Result<(), Error> {
         let Some(rate) = self.checked.claims.quota.calls_per_s else { return Ok(()) };
-        let mut paid_until = self.usage.paid_until.lock().expect("no arithmetic here panics");
-        let now = Instant::now();
-        let next = paid_until.unwrap_or(now).max(now) + Duration::from_secs(1) / rate.get();
-        if next > now + BURST {
+        lock(&self.usage.rate).admit(tenant_clock(), rate).map_err(|wait| {
             let why = format!("this token may make {rate} calls a second here");
-            return Err(Error::new(Code::Overloaded, why).retry_after(next - (now + BURST)));
-        }
-        *paid_until = Some(next);
-        Ok(())
+            Error::new(Code::Overloaded, why).retry_after(wait)
+        })
     }
 }

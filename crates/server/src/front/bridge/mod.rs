@@ -129,10 +129,9 @@ impl FrontEnd {
     /// The view of the caller whose token and connection the authenticator left in a request.
     pub(crate) fn for_caller(&self, request: &Extensions) -> Arc<Self> {
         let token = request.get::<Arc<VerifiedToken>>().cloned();
-        let holder_budget = token.as_ref().map(|token| token.holder_budget(self.memory.bytes));
         let connection = request.get::<Arc<ConnectionAuth>>();
         let disconnector = connection.map(|it| it.disconnector.clone()).unwrap_or_default();
-        let memory = self.memory.of(holder_budget, disconnector).into();
+        let memory = self.memory.of(token.as_ref().map(|it| it.tenant()), disconnector).into();
         let (cluster, service) = (Arc::clone(&self.cluster), Arc::clone(&self.service));
         let address = request.get::<Option<CallerAddress>>().copied().flatten();
         let (offload, idle) = (self.offload.clone(), connection.map(|it| Arc::clone(&it.idle)));

@@ -11,7 +11,7 @@ use meridian_model::shedding::Stage;
 use tokio::sync::oneshot;
 
 use crate::front::auth::token::VerifiedToken;
-use crate::front::bridge::memory::{CallCharge, MemoryBudget, ResponseCharge};
+use crate::front::bridge::memory::{MemoryBudget, MemoryCharge, ResponseCharge};
 use crate::front::bridge::multi_write::MultiWrite;
 use crate::front::net::idle::IdleState;
 use crate::front::wire::errors::CallResult;
@@ -32,7 +32,7 @@ pub struct Responder {
     pub stage: Stage,
     token: Option<Arc<VerifiedToken>>,
     /// `None` for one of many writes, whose whole call is charged instead.
-    _charge: Option<CallCharge>,
+    _charge: Option<MemoryCharge>,
 }
 
 pub(crate) enum ResponseTarget {
@@ -72,7 +72,7 @@ impl Responder {
         call: &Call,
         caller: ResponseTarget,
         token: Option<Arc<VerifiedToken>>,
-        _charge: Option<CallCharge>,
+        _charge: Option<MemoryCharge>,
     ) -> Self {
         Self {
             caller: Some(caller),

@@ -77,7 +77,7 @@ struct MeterState {
     /// The most streams and frames that the tables have held.
     peaks: (usize, usize),
     for_tables: Vec<MemoryCharge>,
-    for_backlogs: Vec<[MemoryCharge; 2]>,
+    for_backlogs: Vec<MemoryCharge>,
 }
 
 /// Follows the frames' headers in what a connection receives.
@@ -114,7 +114,7 @@ pub(crate) struct StreamCharge {
     pub refusal: Option<Error>,
     open: Arc<AtomicUsize>,
     _free: Option<OwnedSemaphorePermit>,
-    _charges: (Option<[MemoryCharge; 2]>, Option<MemoryCharge>),
+    _charges: (Option<MemoryCharge>, Option<MemoryCharge>),
 }
 
 impl Default for StreamMeter {
