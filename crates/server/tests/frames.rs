@@ -164,3 +164,58 @@ fn a_large_answer_is_encoded_on_another_thread_while_pings_are_answered() {
         assert!(frames::read_answer(&answer[12..]).is_ok());
     });
 }
+
+#[test]
+fn a_large_request_is_decoded_on_another_thread_and_keeps_its_place_in_its_session() {
+    let mut runtime = tokio::runtime::Builder::new_current_thread();
+    runtime.max_blocking_threads(1).enable_all().build().unwrap().block_on(async {
+        let (release, held) = std::sync::mpsc::channel::<()>();
+        tokio::task::spawn_blocking(move || held.recv());
+        let (started, mut lengths) = tokio::sync::mpsc::unbounded_channel();
+        let gateway = move |job| match job {
+            GatewayJob::Ping(ping) => ping.answer(),
+            GatewayJob::Call(CallRequest { call: Call::Import { recipe }, .. }, _) => {
+                started.send(recipe.len()).unwrap();
+            }
+            GatewayJob::Call(..) => {}
+        };
+        let (address, _) = serve_stub(gateway, 64 << 20).await;
+        let (mut socket, mut sent) = (TcpStream::connect(&address).await.unwrap(), Vec::new());
+        upgrade(&mut socket, "").await;
+        for (tag, length) in [(1, 300 << 10), (2, 1)] {
+            let request = meridian_harness::request(Call::Import { recipe: "x".repeat(length) });
+            frames::put_request(tag, &request, request.timeout, &mut sent).unwrap();
+        }
+        socket.write_all(&sent).await.unwrap();
+
+        // The gateway has a turn for each of these, and so has read all of the large request.
+        let mut ping = Vec::new();
+        frames::put_ping(&mut ping);
+        for _ in 0..50 {
+            assert_eq!(session(&address, &ping).await, [(PING, vec![None])].into());
+        }
+        assert!(lengths.is_empty(), "the request was decoded on the node's thread");
+        drop(release);
+        assert_eq!([lengths.recv().await, lengths.recv().await], [Some(300 << 10), Some(1)]);
+    });
+}
+
+#[tokio::test]
+async fn a_session_ends_with_its_connections_task_though_a_call_is_in_progress() {
+    let (hold, mut held) = tokio::sync::mpsc::unbounded_channel();
+    let (address, server) = serve_stub(move |job| drop(hold.send(job)), 64 << 20).await;
+    let (mut socket, mut sent) = (TcpStream::connect(&address).await.unwrap(), Vec::new());
+    upgrade(&mut socket, "").await;
+    frames::put_request(1, &meridian_harness::request(write()), limits::TIMEOUT, &mut sent)
+        .unwrap();
+    socket.write_all(&sent).await.unwrap();
+    let Some(GatewayJob::Call(_, caller)) = held.recv().await else { panic!("no call came") };
+    server.abort();
+    assert_eq!(socket.read(&mut [0]).await.unwrap(), 0);
+    let has_gone = async {
+        while !caller.has_gone() {
+            tokio::task::yield_now().await;
+        }
+    };
+    tokio::time::timeout(limits::TIMEOUT, has_gone).await.unwrap();
+}

@@ -8,6 +8,7 @@
 
 pub(crate) mod balancer;
 pub(crate) mod coalescer;
+pub(crate) mod moving;
 pub(crate) mod placement;
 pub(crate) mod usage;
 

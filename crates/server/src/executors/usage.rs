@@ -1,5 +1,7 @@
 //! Measures how busy a thread is.
 
+use std::fs::File;
+use std::os::unix::fs::FileExt;
 use std::thread::{self, ThreadId};
 use std::time::{Duration, Instant};
 
@@ -8,6 +10,18 @@ use rustix::time::{ClockId, clock_gettime};
 /// The CPU time that this thread has used.
 pub(crate) fn cpu_time() -> Duration {
     Duration::try_from(clock_gettime(ClockId::ThreadCPUTime)).unwrap_or_default()
+}
+
+thread_local! {
+    /// Kept open, since opening it costs far more than reading it.
+    static SCHEDULER_COUNTERS: Option<File> = File::open("/proc/thread-self/schedstat").ok();
+}
+
+fn time_in_run_queue(counters: &File) -> Option<Duration> {
+    let mut text = [0; 64];
+    let length = counters.read_at(&mut text, 0).ok()?;
+    let nanoseconds = str::from_utf8(&text[..length]).ok()?.split(' ').nth(1)?;
+    nanoseconds.parse().ok().map(Duration::from_nanos)
 }
 
 /// One thread's totals, at one moment.
@@ -22,9 +36,8 @@ pub(super) struct ThreadUsage {
 
 impl ThreadUsage {
     pub(super) fn read() -> Self {
-        let counters = std::fs::read_to_string("/proc/thread-self/schedstat").unwrap_or_default();
-        let waited = counters.split(' ').nth(1).and_then(|nanoseconds| nanoseconds.parse().ok());
-        let waited = Duration::from_nanos(waited.unwrap_or(0));
+        let waited =
+            SCHEDULER_COUNTERS.with(|file| time_in_run_queue(file.as_ref()?)).unwrap_or_default();
         Self { thread: thread::current().id(), at: Instant::now(), ran: cpu_time(), waited }
     }
 

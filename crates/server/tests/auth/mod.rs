@@ -465,3 +465,35 @@ async fn a_greedy_holder_leaves_half_of_the_gateway_to_the_others() {
     // Calls as large as these may have half of a holder's share.
     assert_eq!(taken, [2, 4]);
 }
+
+/// The answers are far more than the sockets hold, and none is read until all have been given.
+#[tokio::test]
+async fn large_requests_and_answers_pass_whole_through_a_session_with_tls() {
+    const CALLS: u64 = 12;
+    let mut gateway = Secured::with(10, 256 << 20, Handle::current()).await;
+    let (mut session, mut sent) = (gateway.connect().await, Vec::new());
+    session.become_session(&gateway.token("a", Quota::default())).await;
+    let large = "x".repeat(1 << 20);
+    let changes = [("n", Some(meridian_model::ValueRef::String(&large)))].into_iter().collect();
+    let ack = meridian_model::api::Ack::Global;
+    let write = Call::Write { idempotency_key: None, entity: "e".into(), changes, ack };
+    let request = meridian_harness::request(write);
+    (1..=CALLS).for_each(|tag| frames::put_request(tag, &request, LONG, &mut sent).unwrap());
+    session.0.write_all(&sent).await.and(session.0.flush().await).unwrap();
+
+    let (position, entities) = (Position(1), vec![large.as_str().into()]);
+    let reply = Reply::Search { position, entities, next_page: None, values: None, count: None };
+    let mut callers = Vec::new();
+    for _ in 0..CALLS {
+        let Some(GatewayJob::Call(arrived, caller)) = gateway.held.recv().await else { panic!() };
+        assert!(arrived.call == request.call);
+        callers.push(caller);
+    }
+    callers.into_iter().for_each(|caller| caller.send(answer(reply.clone())));
+    for tag in 1..=CALLS {
+        let mut body = vec![0; session.0.read_u32_le().await.unwrap() as usize];
+        assert_eq!(session.0.read_u64_le().await.unwrap(), tag);
+        session.0.read_exact(&mut body).await.unwrap();
+        assert!(frames::read_answer(&body).unwrap().reply == reply);
+    }
+}
