@@ -7,7 +7,7 @@ pub(crate) struct QueueLimits {
     /// The bytes queued on all outbound links, and the bytes of all partly received frames.
     pub(crate) sending: usize,
     pub(crate) receiving: usize,
-    /// The bytes of the calls in the front end. The gateway role has as many again.
+    /// The bytes of the calls in the front end. The gateway role has as many again, for what they fetch.
     pub(crate) calls: usize,
     /// Connections to the port for clients.
     pub(crate) clients: usize,

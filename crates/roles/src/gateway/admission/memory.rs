@@ -1,4 +1,4 @@
-//! Bounds the memory of the calls in progress, and each tenant's part of it.
+//! Bounds the memory of what the calls in progress have fetched, and each tenant's part of it.
 
 use std::collections::BTreeMap;
 
@@ -7,7 +7,7 @@ use meridian_model::{Key, cost};
 pub(super) struct Ledger {
     size: usize,
     taken: usize,
-    /// The part of that for each tenant that has a call in progress.
+    /// The part of that for each tenant that holds any.
     tenants: BTreeMap<Key, usize>,
 }
 

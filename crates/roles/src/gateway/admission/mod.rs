@@ -1,7 +1,7 @@
 //! Decides which calls may run, and holds what each has taken in one [`Permit`].
 //!
-//! A call gets its permit as it arrives, if there is [memory](memory) for it. Before it fetches or
-//! sends anything, it adds a [claim](claims) on all else that it needs, and waits in the
+//! A call gets its permit as it arrives. Its host has charged for its request, so the permit has only
+//! the [memory](memory) of what it fetches or makes. Before it fetches or sends anything, it adds a [claim](claims) on all else that it needs, and waits in the
 //! [`Scheduler`] if that cannot be met. So nothing that it has fetched grows stale in a queue. It
 //! gives the claim back while it waits for something slow, and whatever it still has when it ends.
 
@@ -49,6 +49,11 @@ enum Standing {
 }
 
 impl Permit {
+    /// The permit of a new call, whose request is of this size.
+    pub(crate) fn new(id: CallNumber, from: CallerId, bytes: usize) -> Self {
+        Self { id, from, bytes: 0, query_bytes: bytes, standing: Standing::Unclaimed }
+    }
+
     pub(crate) fn tenant(&self) -> Option<&Key> {
         self.from.holder.as_ref()
     }
@@ -113,18 +118,6 @@ impl Admission {
     pub(crate) fn set_memory(&mut self, bytes: usize) {
         self.scheduler.set_memory(bytes);
         self.memory = Ledger::new(bytes);
-    }
-
-    /// The permit of a new call of this size.
-    pub(crate) fn enter(
-        &mut self,
-        id: CallNumber,
-        from: CallerId,
-        bytes: usize,
-    ) -> Result<Permit, Error> {
-        let standing = Standing::Unclaimed;
-        let mut permit = Permit { id, from, bytes: 0, query_bytes: bytes, standing };
-        self.charge(&mut permit, bytes).map(|()| permit)
     }
 
     pub(crate) fn leave(&mut self, permit: &mut Permit, was_served: bool) {

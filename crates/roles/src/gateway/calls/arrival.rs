@@ -8,13 +8,13 @@ use smallvec::smallvec;
 use super::import::Import;
 use super::read::{Get, History, Read, Scan, Search};
 use super::stamp::Stamp;
-use super::table::{Entry, note_failure};
+use super::table::Entry;
 use super::transact::Transact;
 use super::verify::Verify;
 use super::watch::Watch;
 use super::write::Write;
 use super::{Machine, OpenCall, marks};
-use crate::gateway::admission::Admission;
+use crate::gateway::admission::{Admission, Permit};
 use crate::gateway::region::{Freshness, HomeRegion, RegionState};
 use crate::gateway::{CallId, CallNumber, CallerId, Parts};
 
@@ -34,12 +34,7 @@ pub(super) fn open(
     }
     let may_linger = from.connection.is_some_and(|it| parts.stores.may_linger(it));
     let id = CallNumber(*last_id + 1);
-    let permit = parts.admission.enter(id, from, call.memory()).inspect_err(|_| {
-        let stripe = call.plain_writes().next().map(|it| parts.region.cluster().stripe_of(it.1));
-        if stripe.is_some() || matches!(call, Call::Transact { .. }) {
-            note_failure(now, now, stripe, parts);
-        }
-    })?;
+    let permit = Permit::new(id, from, call.memory());
     *last_id = id.0;
     call.take_fingerprint();
     let (started, proceeded, deadline) = (now, now, now + timeout.min(limits::TIMEOUT));

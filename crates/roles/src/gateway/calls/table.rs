@@ -301,7 +301,7 @@ impl Calls {
     }
 }
 
-pub(super) fn note_failure(now: Instant, since: Instant, group: Option<Stripe>, parts: &mut Parts) {
+fn note_failure(now: Instant, since: Instant, group: Option<Stripe>, parts: &mut Parts) {
     let has_room = parts.admission.log_has_room(group);
     parts.log.on_failed(since..now, group, parts.region.view(), has_room);
 }
