@@ -17,8 +17,12 @@ use super::usage::ThreadUsage;
 use super::{Executor, Executors, helpers};
 use crate::transport::{NodeLayout, Transport};
 
-/// The span over which load is measured. A sudden load waits about this long for each further thread.
+/// The span over which load is measured. A load that fills a thread waits this long for another.
 const WINDOW: Duration = Duration::from_millis(100);
+/// A thread that is this busy for one window gives up work at once. Below it, decisions go by a
+/// moving average in which each window has this weight, so that one busy window changes nothing.
+const FULL: f64 = 0.85;
+const WEIGHT: f64 = 0.3;
 /// The thread that the roles share gives some of them up when it is this busy.
 const ROLES_SPLIT_AT: f64 = 0.6;
 /// A gateway alone can be busier, since its work comes in small pieces.
@@ -33,26 +37,35 @@ struct Balancer {
     split_at: f64,
     /// How many of the other threads are in use.
     apart: usize,
+    /// The average load of the first thread, and of the last that is in use, since `apart` changed.
+    averages: Option<[f64; 2]>,
     calm_windows: u32,
     usages: BTreeMap<Executor, ThreadUsage>,
 }
 
 impl Balancer {
     fn new(split_at: f64) -> Self {
-        Self { split_at, apart: 0, calm_windows: 0, usages: BTreeMap::new() }
+        Self { split_at, apart: 0, averages: None, calm_windows: 0, usages: BTreeMap::new() }
     }
 
     /// Ends a window, in which the first thread and the others had these loads.
     fn step(&mut self, first: f64, others: &[f64]) {
         self.apart = self.apart.min(others.len());
-        let fits = |last: &f64| first + last < self.split_at - MARGIN;
-        let is_calm = others[..self.apart].last().is_some_and(fits);
+        let loads = [first, others[..self.apart].last().copied().unwrap_or_default()];
+        let averages = self.averages.get_or_insert(loads);
+        averages.iter_mut().zip(loads).for_each(|(it, load)| *it += (load - *it) * WEIGHT);
+        let is_busy = first >= FULL || averages[0] >= self.split_at;
+        let would_fit = averages[0] + averages[1] < self.split_at - MARGIN;
+        let is_calm = self.apart > 0 && would_fit && loads[0] + loads[1] < FULL;
         self.calm_windows = if is_calm { self.calm_windows + 1 } else { 0 };
-        if first >= self.split_at && self.apart < others.len() {
+        if is_busy && self.apart < others.len() {
             self.apart += 1;
         } else if self.calm_windows == CALM_WINDOWS {
-            (self.apart, self.calm_windows) = (self.apart - 1, 0);
+            self.apart -= 1;
+        } else {
+            return;
         }
+        (self.averages, self.calm_windows) = (None, 0);
     }
 
     /// Measures the threads' loads, and ends a window.
@@ -143,6 +156,15 @@ mod tests {
             assert_eq!(threads_after(&mut balancer, CALM_WINDOWS - 1, light), 3);
             assert_eq!(threads_after(&mut balancer, 1, heavy), 3);
         }
-        assert_eq!(threads_after(&mut balancer, 2 * CALM_WINDOWS, light), 1);
+        assert_eq!(threads_after(&mut balancer, 3 * CALM_WINDOWS, light), 1);
+    }
+
+    #[test]
+    fn a_peak_that_does_not_fill_the_thread_moves_no_role() {
+        let mut balancer = Balancer::new(ROLES_SPLIT_AT);
+        for _ in 0..10 {
+            assert_eq!(threads_after(&mut balancer, 9, [0.1; 3]), 1);
+            assert_eq!(threads_after(&mut balancer, 1, [0.25; 3]), 1);
+        }
     }
 }

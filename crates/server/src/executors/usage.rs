@@ -42,11 +42,11 @@ impl ThreadUsage {
     }
 
     /// The share of its time that the thread has run for. Time in which it had no core is left
-    /// out, so a thread on a crowded machine is full sooner. At most half is left out: where cores
+    /// out, so a thread on a crowded machine is full sooner. At most a third is left out: where cores
     /// are scarcer than that, further threads would only add their wake-ups.
     pub(super) fn load_since(self, before: Self) -> f64 {
         let span = self.at - before.at;
-        let available = span - self.waited.saturating_sub(before.waited).min(span / 2);
+        let available = span - self.waited.saturating_sub(before.waited).min(span / 3);
         self.ran.saturating_sub(before.ran).div_duration_f64(available)
     }
 }
