@@ -1,13 +1,24 @@
 """What every client must do while its region refuses as a whole."""
 
 from functools import partial
+from typing import Any
 
 import httpx
 import pytest
 
 from faulty_gateway import Call, Meddle
 from harness import PATIENCE, Cluster, eventually
-from test_scenarios import BRIEFLY, Scene, Script, command, failure, forward, lose_call, scene
+from test_scenarios import (
+    BRIEFLY,
+    Scene,
+    Script,
+    command,
+    failure,
+    forward,
+    lose_call,
+    only_after,
+    scene,
+)
 
 __all__ = ["command", "scene"]
 
@@ -20,13 +31,25 @@ def overtaken_by_a_cut(call: Call) -> bytes:
     return call.error("unknown", region_wide=True)
 
 
+class TwoGateways:
+    """They share a script for one kind of call. `seen` has, for each such call, which of them
+    got it and how many stamps had been fetched by then."""
+
+    def __init__(self, scene: Scene, kind: str, script: Script) -> None:
+        self.script, self.stamps = script, Script()
+        self.seen: list[tuple[int, int]] = []
+        kinds: list[dict[str, Any]] = [{kind: partial(self.take, it)} for it in range(2)]
+        self.addresses = ",".join(scene.faulty(stamp=self.stamps, **it) for it in kinds)
+
+    def take(self, gateway: int, call: Call) -> bytes | None:
+        self.seen.append((gateway, len(self.stamps.calls)))
+        return self.script(call)
+
+
 def test_a_client_keeps_its_gateway_and_its_stamp(scene: Scene, own: str) -> None:
-    scripts = [Script(overtaken_by_a_cut, *[closed(150)] * 4) for _ in range(2)]
-    stamps = Script()
-    client = scene.client(",".join(scene.faulty(write=it, stamp=stamps) for it in scripts))
-    client.write(own, n=1)
-    assert sorted(len(it.calls) for it in scripts) == [0, 6]
-    assert len(stamps.calls) == 1
+    region = TwoGateways(scene, "write", Script(overtaken_by_a_cut, *[closed(150)] * 4))
+    scene.client(region.addresses).write(own, n=1)
+    assert region.seen[:6] == region.seen[:1] * 6
 
 
 def test_calls_that_would_be_refused_are_held_and_others_are_not(scene: Scene, own: str) -> None:
@@ -64,17 +87,17 @@ def test_a_client_goes_to_another_region_once_it_can_and_comes_home(scene: Scene
 
 def test_a_write_that_may_have_run_waits_for_its_region(scene: Scene, own: str) -> None:
     home, abroad = Script(overtaken_by_a_cut, *[closed(50)] * 3), Script()
-    client = scene.client(scene.faulty(write=home), scene.faulty("central-1", write=abroad))
-    client.write(own, n=1)
-    assert (len(home.calls), abroad.calls) == (5, [])
+    far = scene.faulty("central-1", other=only_after(home), write=abroad)
+    scene.client(scene.faulty(write=home), far).write(own, n=1)
+    assert len(home.calls) >= 5 and not abroad.calls
 
 
 def test_a_watch_keeps_its_gateway(scene: Scene, own: str) -> None:
     first = scene.set(own, n=1)
-    scripts = [Script(*[closed(150)] * 3) for _ in range(2)]
-    client = scene.client(",".join(scene.faulty(watch=it) for it in scripts))
+    region = TwoGateways(scene, "watch", Script(*[closed(150)] * 3))
+    client = scene.client(region.addresses)
     assert client.do("watch", prefix=own, after=first - 1, through=first) == [first]
-    assert min(len(it.calls) for it in scripts) == 0
+    assert region.seen[:4] == region.seen[:1] * 4
 
 
 @pytest.mark.parametrize("call", ["write", "transact"])

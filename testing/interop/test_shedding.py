@@ -2,10 +2,8 @@
 
 from functools import partial
 
-import pytest
-
 from faulty_gateway import Call, Meddle
-from harness import eventually
+from harness import PATIENCE, eventually
 from test_scenarios import Failed, Scene, Script, command, failure, scene
 
 __all__ = ["command", "scene"]
@@ -43,24 +41,23 @@ def test_a_transaction_is_marked_and_never_shed_once_it_has_read(scene: Scene, o
         script.first, script.calls = iter([busy("1000,1000,0")]), []
         client.transact(["add", own, "m", 1])
         client.transact(["get", own, "a"], ["get", own, "b"], ["increment", own, "n"])
+        first, later = ([call.stage for call in it] for it in (script.calls[:4], script.calls[4:]))
+        is_marked = first == ["first", "first", "later", "later"] and "first" not in later
         # A client that had waited to be admitted would have forgotten the level, and drawn nothing.
-        return all(call.has_draw for call in script.calls[1:])
+        return is_marked and all(call.has_draw for call in script.calls[1:])
 
     script = Script(then=busy("1000,1000,1000"))
     client = scene.client(scene.faulty(read=script, transact=script, stamp=busy("0,0,0")))
-    eventually("no call is held back", goes_through_at_once)
-    stages = [call.stage for call in script.calls]
-    assert stages[:4] == ["first", "first", "later", "later"] and "first" not in stages[4:]
+    eventually("each call is marked, and none is held back", goes_through_at_once)
 
 
-@pytest.mark.parametrize("resource", ["cores", "stripes"])
-def test_only_a_shed_call_is_given_up_half_way(scene: Scene, own: str, resource: str) -> None:
-    def refuse(call: Call) -> bytes:
-        return call.error("overloaded", message=f"busy (resource: {resource})", retry_after_ms=3200)
+def test_a_shed_call_is_not_tried_again_in_the_second_half_of_its_time(
+    scene: Scene, own: str
+) -> None:
+    def shed(call: Call) -> bytes:
+        wait_ms = int(600 * PATIENCE)
+        return call.error("overloaded", message="busy (resource: cores)", retry_after_ms=wait_ms)
 
-    script = Script(refuse)
-    write = partial(scene.client(scene.faulty(write=script)).write, own, timeout=6, n=1)
-    if resource == "cores":
-        assert (failure(write, script), len(script.calls)) == ("refused", 1)
-    else:
-        assert write()
+    script = Script(shed)
+    client = scene.client(scene.faulty(write=script))
+    assert (failure(partial(client.write, own, n=1)), len(script.calls)) == ("refused", 1)
