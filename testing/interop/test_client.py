@@ -446,7 +446,7 @@ def test_a_transaction_and_a_watch_name_their_branch_even_once_the_bookmark_is_f
     client.transact(take)
     assert sent_with[-1], "the commit named no branch"
 
-    cursor = Cursor(session, 0, False, own, None, None)
+    cursor = Cursor(session, 0, False, own, None, None, marks=False, values=False)
     client._run(cursor.open(client))
     assert list(cursor.feed(b'event: progress\nid: 1\ndata: {"position":1,"bookmark":"b"}\n\n'))
     client.forget_bookmark()
