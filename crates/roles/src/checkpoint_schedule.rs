@@ -5,7 +5,7 @@ use meridian_model::Instant;
 use crate::RoleBudget;
 
 /// A log grows by no more than this part of its budget between checkpoints.
-const GROWTH_PARTS: u64 = 32;
+pub(crate) const GROWTH_PARTS: u64 = 32;
 /// A log that is over its budget refuses writes, so it is checkpointed up to this many times as
 /// often. The factor falls by one for each `EARLY_BYTES` of checkpoint, which holds up the replica.
 const EARLY_FACTOR: usize = 10;

@@ -12,6 +12,7 @@ use meridian_replication::{CommittedTape, DiskQueue, Tape};
 use serde::{Deserialize, Serialize};
 
 use super::StripeReplica;
+use crate::checkpoint_schedule::GROWTH_PARTS;
 use crate::{LogRole, RoleBudget, hubs_of, neighbours};
 
 /// Past this many, every other trim point is dropped.
@@ -46,6 +47,11 @@ pub(super) struct TrimPoints {
     last_runs: BTreeMap<Region, LastRuns>,
     /// Through what has been fed. As saved, it reaches past the base of the commit batches.
     pub(super) history: LogHistory,
+    /// Points that it has passed while catching up, which count from the next checkpoint on. A tape that
+    /// could be cut only where it had caught up would be kept whole for two more windows.
+    unsaved: Vec<TrimPoint>,
+    /// Of the batches that have been fed since the last point.
+    bytes_since_point: u64,
     /// Where the checkpoint that is being made began. It has no later fold's positions.
     saving: Option<TrimPoint>,
     /// Where the tapes are to be cut, once the dedup snapshots reach that far.
@@ -58,7 +64,18 @@ impl TrimPoints {
             commit_batches.checkpoint().map(|(_, state)| records::read(state)).unwrap_or_default();
         let batches = passed.last().map(|last| last.batches.clone());
         let batches = batches.unwrap_or_else(|| vec![BatchNumber::ZERO; regions]);
-        Self { passed, skipped, batches, last_runs, history, saving: None, trimming: None }
+        let (unsaved, bytes_since_point, saving, trimming) = Default::default();
+        Self {
+            passed,
+            skipped,
+            batches,
+            last_runs,
+            history,
+            unsaved,
+            bytes_since_point,
+            saving,
+            trimming,
+        }
     }
 
     /// Takes the last runs and the history from the checkpoint that came with a rebase.
@@ -100,7 +117,12 @@ impl TrimPoints {
         start.unwrap_or_default().max(self.feed_base(commit_batches))
     }
 
-    pub(super) fn pass(&mut self, fold: FoldNumber, commit_batch: &CommitBatch) {
+    pub(super) fn pass(
+        &mut self,
+        fold: FoldNumber,
+        commit_batch: &CommitBatch,
+        budget: &RoleBudget,
+    ) {
         self.history.push(commit_batch.hash.at(commit_batch.through));
         for run in &commit_batch.runs {
             let batches = &mut self.batches[run.origin.region.index()];
@@ -110,6 +132,11 @@ impl TrimPoints {
             {
                 last.push_back((fold, *run));
             }
+            self.bytes_since_point += run.growth.bytes();
+        }
+        if self.bytes_since_point > budget.refuse_bytes / GROWTH_PARTS {
+            self.unsaved.push(TrimPoint { fold, batches: self.batches.clone() });
+            self.bytes_since_point = 0;
         }
     }
 
@@ -138,9 +165,13 @@ impl TrimPoints {
     }
 
     fn add(&mut self, point: TrimPoint, commit_batches: &mut Tape, disk: &mut DiskQueue) {
-        if self.passed.last().is_some_and(|last| last.fold >= point.fold) {
+        let last = self.passed.last().map(|last| last.fold);
+        if last >= Some(point.fold) {
             return;
         }
+        let earlier = self.unsaved.extract_if(.., |it| it.fold < point.fold);
+        self.passed.extend(earlier.filter(|it| Some(it.fold) > last));
+        self.bytes_since_point = 0;
         let base = self.feed_base(commit_batches.committed());
         self.passed.retain(|point| point.fold > base);
         if self.passed.len() >= TRIM_POINTS {
