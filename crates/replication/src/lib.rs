@@ -17,6 +17,7 @@ mod formats;
 mod group;
 mod links;
 mod mirror;
+mod portions;
 mod publisher;
 mod read_ahead;
 mod retention;

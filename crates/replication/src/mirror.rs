@@ -11,12 +11,17 @@ use meridian_protocol::disk::TapeId;
 use meridian_protocol::planted::Bug;
 use meridian_protocol::{BootId, Effect, Message, TailDigest, TapeMessage};
 
+use crate::follower::fingerprint_after;
+use crate::portions::Portions;
+use crate::publisher::WINDOW_BYTES;
 use crate::{DiskQueue, Follower, LinkMonitor, Publisher, Tape, TapeSource};
 
 pub struct Mirror {
     pub tape: Tape,
     pub follower: Follower,
     publisher: Publisher,
+    /// They continue the tape.
+    portions: Portions,
     /// The records after this one are not passed on before that time.
     delayed: Option<(Index, Instant)>,
     /// See [`Mirror::update_sources`].
@@ -35,8 +40,8 @@ impl Mirror {
         // Only the tape knows which epoch it is in.
         publisher.retarget(tape.id());
         let follower = Follower::new(tape.id(), sources);
-        let (delayed, is_secluded, disputed_head, is_paused) = Default::default();
-        Self { follower, tape, publisher, delayed, is_secluded, disputed_head, is_paused }
+        let (portions, delayed, is_secluded, disputed_head, is_paused) = Default::default();
+        Self { follower, tape, publisher, portions, delayed, is_secluded, disputed_head, is_paused }
     }
 
     /// Call it every heartbeat.
@@ -80,9 +85,11 @@ impl Mirror {
         disk: &mut DiskQueue,
         accepts: impl FnMut(&Bytes) -> bool,
     ) {
-        let head = self.tape.head();
+        let head = self.received();
+        // Each new source sends a window of its own.
+        let is_full = self.tape.is_backed_up() || self.portions.waiting_bytes() > 2 * WINDOW_BYTES;
         match sent {
-            TapeMessage::Records { .. } if self.tape.is_backed_up() || self.is_secluded => {}
+            TapeMessage::Records { .. } if is_full || self.is_secluded => {}
             TapeMessage::Records { first, parent, ref records }
                 if self.conflicts_with(first, parent, records) =>
             {
@@ -90,11 +97,16 @@ impl Mirror {
             }
             TapeMessage::Records { .. } if self.is_paused => {}
             TapeMessage::Records { first, parent, records } => {
-                let own = (head, || self.tape.fingerprint(head));
+                let own = (head, || fingerprint(&self.tape, &self.portions, head));
                 let theirs = (first, parent.filter(|_| !Bug::SkipComparison.is_planted()));
                 let next = self.follower.received_on_branch(now, from, own, theirs, records);
-                self.tape.extend(next.into_iter().take_while(accepts), disk);
-                // The source would mistake any lingering for a queue at this disk, and slow down.
+                let is_backlog = self.is_regional() && self.follower.has_backlog(now);
+                if is_backlog || head > self.tape.head() {
+                    self.portions.extend(next);
+                    self.write_portion(now, disk, accepts);
+                } else {
+                    self.tape.extend(next.into_iter().take_while(accepts), disk);
+                }
                 if self.follower.has_backlog(now) {
                     disk.expedite();
                 }
@@ -102,6 +114,7 @@ impl Mirror {
             TapeMessage::Rebase { base, checkpoint } => {
                 if self.follower.must_rebase(now, from, head, base) {
                     self.tape.rebase(base, 0, checkpoint, disk);
+                    self.portions = Portions::default();
                 }
             }
             TapeMessage::RebaseSent { base } => self.follower.on_rebase_sent(from, head, base),
@@ -111,13 +124,44 @@ impl Mirror {
         }
     }
 
+    /// Writes the next portion of a backlog, if the last is synced. Call it on every tick.
+    pub fn write_portion(
+        &mut self,
+        now: Instant,
+        disk: &mut DiskQueue,
+        accepts: impl FnMut(&Bytes) -> bool,
+    ) {
+        self.portions.on_synced(now, self.tape.synced());
+        if self.portions.is_due() && !self.is_paused && !self.is_secluded {
+            let portion = self.portions.take(now, self.tape.head());
+            let last = self.tape.head() + portion.len() as u64;
+            self.tape.extend(portion.into_iter().take_while(accepts), disk);
+            disk.expedite();
+            if self.tape.head() < last {
+                self.portions = Portions::default();
+            }
+        }
+    }
+
+    /// The last record that has arrived.
+    fn received(&self) -> Index {
+        self.tape.head() + self.portions.waiting().len() as u64
+    }
+
+    fn is_regional(&self) -> bool {
+        matches!(self.tape.id(), TapeId::Batches(_) | TapeId::Blocks(_))
+    }
+
+    /// Whether the records are of another branch. They are compared at the last that has arrived
+    /// before, since earlier ones may have been trimmed or skipped.
     fn conflicts_with(&self, first: Index, parent: Option<u64>, records: &[Bytes]) -> bool {
-        let (TapeId::Batches(_) | TapeId::Blocks(_)) = self.tape.id() else { return false };
-        let tape = self.tape.committed();
-        let mut repeated = (first.0..=tape.head().0).map(Index).zip(records);
-        let conflicts = tape.differs(first.previous(), parent)
-            || repeated.any(|(at, theirs)| tape.get(at).is_some_and(|mine| mine != theirs));
-        conflicts && !Bug::SkipComparison.is_planted()
+        if !self.is_regional() || Bug::SkipComparison.is_planted() {
+            return false;
+        }
+        let repeated = &records[..records.len().min((self.received().next() - first) as usize)];
+        let last = (first + repeated.len() as u64).previous();
+        let mine = fingerprint(&self.tape, &self.portions, last);
+        mine.zip(fingerprint_after(first, repeated).or(parent)).is_some_and(|(a, b)| a != b)
     }
 
     /// Whether it lacks the record at `index`, and has been sent another branch than its own.
@@ -142,7 +186,7 @@ impl Mirror {
     fn start_again(&mut self) {
         self.follower.retarget(self.tape.id());
         self.publisher.retarget(self.tape.id());
-        self.disputed_head = None;
+        (self.portions, self.disputed_head) = (Portions::default(), None);
     }
 
     /// Passes on the records after `last` only at `time`, or with earlier ones that are due sooner.
@@ -172,7 +216,7 @@ impl Mirror {
     pub fn tick_after(&mut self, now: Instant, used: Index, effects: &mut Vec<Effect>) {
         // A follower that had finished with everything would blame its source for the pause.
         let used = if self.is_paused { used.min(self.tape.head().previous()) } else { used };
-        self.follower.tick(now, self.tape.head(), used, effects);
+        self.follower.tick(now, self.received(), used, effects);
         self.delayed.take_if(|(_, due)| now >= *due);
         let last = self.delayed.map_or(self.tape.head(), |(last, _)| last);
         self.publisher.tick(now, &mut self.tape.committed().through(last), effects);
@@ -181,4 +225,11 @@ impl Mirror {
     pub fn wake_at(&self) -> Instant {
         self.publisher.wake_at().min(self.delayed.map_or(Instant::NEVER, |(_, due)| due))
     }
+}
+
+/// The fingerprint through `index` of the tape and the records that wait to be written to it.
+fn fingerprint(tape: &Tape, portions: &Portions, index: Index) -> Option<u64> {
+    let waiting = portions.waiting().get(..(index - tape.head()) as usize)?;
+    fingerprint_after(tape.head().next(), waiting)
+        .or_else(|| tape.fingerprint(index.min(tape.head())))
 }

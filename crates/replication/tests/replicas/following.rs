@@ -3,7 +3,8 @@
 use std::time::Duration;
 
 use bytes::Bytes;
-use meridian_model::{Index, Instant, Lane, Peer, Region};
+use meridian_model::{Index, Instant, Lane, Origin, Peer, Region, codec};
+use meridian_protocol::disk::TapeId;
 use meridian_protocol::timing::HEARTBEAT;
 use meridian_protocol::{Effect, Message, SendTo, TapeMessage, TapeOffer};
 use meridian_replication::{Follower, Mirror, Publisher, Tape, TapeSource};
@@ -227,5 +228,22 @@ fn records_that_came_early_are_dropped_if_another_branch_fills_the_gap() {
         };
         assert!(receive(2, after_old, "next").is_empty());
         assert_eq!(receive(1, Some(0), filler).join(&b","[..]), expected.as_bytes());
+    }
+}
+
+/// A fold has made the mirror skip to record 2, while a holder of a lost branch was sending it 2 and 3.
+#[test]
+fn records_that_begin_before_a_mirrors_base_must_still_continue_its_branch() {
+    let id = TapeId::Blocks(Origin::first(Region(0)));
+    for (second, expected) in [("kept", Index(3)), ("lost", Index(2))] {
+        let mut disk = TestDisk::with_image(TestImage::default());
+        let (tape, sources) = (Tape::open(id, &disk.recover(), 64 << 10), [peer(0)]);
+        let sources = sources.map(|peer| TapeSource::ranked(peer, 0));
+        let mut mirror = Mirror::new(tape, Publisher::new(id), sources);
+        mirror.skip_to(Index(2), Some(codec::extend_hash(2, b"kept")), &mut disk.queue);
+        let (parent, records) = (Some(1), vec![second.into(), "third".into()]);
+        let sent = TapeMessage::Records { first: Index(2), parent, records };
+        mirror.receive(Instant::ZERO, peer(0), sent, &mut disk.queue);
+        assert_eq!(mirror.tape.head(), expected);
     }
 }

@@ -11,6 +11,7 @@ mod lone_node;
 mod long_cuts;
 mod noisy_fleet;
 mod noisy_load;
+mod noisy_rejoin;
 mod rebuilds;
 mod recovery;
 mod replays;
