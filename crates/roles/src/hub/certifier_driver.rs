@@ -42,8 +42,11 @@ pub(crate) const FOUND_BYTES: usize = 16 << 20;
 /// With more folds at its gate, a certifier copies at once, so that its lane's stores do not wait.
 const GATED_FOLDS: u64 = 8;
 /// One run of the stage certifies or copies folds of this much weight. That is about one fold at the
-/// peak, so a hub's turns are no longer for being behind.
+/// peak, so a hub's turns are no longer for being behind, and no verdict waits for a later fold's.
 const RUN_WEIGHT: u64 = 512 << 10;
+/// The same while other hubs are ahead, if the stage has a thread of its own. That thread gets one run
+/// for each of the hub's turns, which on a busy machine may be further apart than folds are.
+const CATCH_UP_RUN_WEIGHT: u64 = 16 * RUN_WEIGHT;
 /// What an empty fold counts for.
 const LEAST_FOLD_WEIGHT: u64 = RUN_WEIGHT / 64;
 /// Each new source sends a window of its own. Past this, they are dropped, to be sent again.
@@ -92,6 +95,7 @@ pub(super) struct FoldInputs<'a> {
 pub(super) struct CertifierDriver {
     cluster: Arc<Cluster>,
     window_size: WindowSize,
+    has_certifier_thread: bool,
     pub(super) tape: Tape,
     pub(super) follower: Follower,
     publisher: Publisher,
@@ -128,6 +132,7 @@ impl CertifierDriver {
         let taken = vec![0; start.len()];
         let mut driver = Self {
             window_size: budget.window_size,
+            has_certifier_thread: budget.has_certifier_thread,
             tape: Tape::open(TapeId::VerdictBatches, disk, budget.tail_bytes),
             follower: Follower::new(TapeId::VerdictBatches, sources),
             publisher: Publisher::new(TapeId::VerdictBatches),
@@ -217,6 +222,12 @@ impl CertifierDriver {
     /// the stripes have the data for the next, in case the region is cut off again meanwhile.
     fn may_skip_to(&self, base: Index, lane: &LaneView) -> bool {
         !self.knows_layout() || lane.have_fed(base.into())
+    }
+
+    /// Whether it must skip ahead, and [may](Self::may_skip_to) not yet.
+    pub(super) fn awaits_stripes(&self, now: Instant, lane: &LaneView) -> bool {
+        let base = self.follower.must_skip_to(now, self.received());
+        base.is_some_and(|base| !self.may_skip_to(base, lane))
     }
 
     /// Obeys the last rebase, if it must. That waits for the stage to be home.
@@ -321,7 +332,9 @@ impl CertifierDriver {
             return Vec::new();
         }
         let (mut tasks, mut weight) = (Vec::new(), 0);
-        while weight < RUN_WEIGHT
+        let is_catching_up = self.has_certifier_thread && self.is_behind();
+        let most = if is_catching_up { CATCH_UP_RUN_WEIGHT } else { RUN_WEIGHT };
+        while weight < most
             && let Some(NextFold { task, layout, horizon }) =
                 self.certify(disk).or_else(|| self.copy(inputs))
         {
@@ -333,7 +346,7 @@ impl CertifierDriver {
         }
         self.open_certifications(inputs);
         let can_certify = self.pending.front().is_some_and(|next| self.can_certify(next));
-        self.is_busy = weight >= RUN_WEIGHT || can_certify;
+        self.is_busy = weight >= most || can_certify;
         tasks
     }
 
@@ -373,8 +386,7 @@ impl CertifierDriver {
         // A hub that hears no merger leader keeps copying, or it would stop each time that it
         // caught up.
         let is_left_out = !folds.is_current() || folds.arrived() - folds.last_index() > GATED_FOLDS;
-        let base = self.follower.stranded_below(now, self.received());
-        if (self.is_behind() || is_left_out) && base.is_none_or(|it| self.may_skip_to(it, lane)) {
+        if (self.is_behind() || is_left_out) && !self.awaits_stripes(now, lane) {
             self.follower.tick(now, self.received(), head, effects);
         } else {
             self.follower.pause(now, effects);

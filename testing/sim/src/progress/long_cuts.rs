@@ -1,5 +1,7 @@
 //! A region returns from a cut so long that its hubs start again from a checkpoint.
 
+use std::ops::Range;
+
 use meridian_model::api::{Ack, At, Call, Reply};
 use meridian_model::{Selection, Value, ValueRef, WriteTarget};
 
@@ -19,7 +21,12 @@ async fn cut_off_west(sim: &Sim) {
     opens(sim, EAST).await;
     sim.sleep(Duration::from_secs(1)).await;
     sim.world().network.cut(&links_abroad(sim, WEST));
-    for serial in 0..CUT_S {
+    commit_each_second(sim, 0..CUT_S).await;
+    sim.world().network.heal(&links_abroad(sim, WEST));
+}
+
+async fn commit_each_second(sim: &Sim, serials: Range<i64>) {
+    for serial in serials {
         let photo = Value::Bytes(vec![serial as u8; VALUE_BYTES].into());
         if serial < PLAIN_WRITES {
             let changes = [("photo", photo.as_ref()), (SERIAL, ValueRef::Integer(CUT_S + serial))];
@@ -33,7 +40,6 @@ async fn cut_off_west(sim: &Sim) {
         sim.fire(gateway(sim, CENTRAL), transact(None, Vec::new(), writes), TIMEOUT);
         sim.sleep(Duration::from_secs(1)).await;
     }
-    sim.world().network.heal(&links_abroad(sim, WEST));
 }
 
 #[test]
@@ -42,6 +48,27 @@ fn hubs_that_rejoin_after_a_long_cut_replay_only_the_last_verdicts() {
         let hubs = [0, 1, 2].map(|lane| hub(WEST, lane));
         hubs.iter().for_each(|hub| sim.world().add_core(vec![*hub], Prices::default()));
         cut_off_west(sim).await;
+        opens(sim, WEST).await;
+        sim.sleep(TIMEOUT).await;
+        for hub in hubs {
+            let learned = sim.world().take_core_use(hub).verdicts_learned;
+            assert!(learned < CUT_S as usize / 2, "{hub} replayed {learned} verdicts");
+        }
+    });
+}
+
+/// At the whole peak, the stripes take longer to fetch what they missed than a hub would to replay it.
+#[test]
+fn hubs_that_rejoin_do_not_replay_what_is_decided_while_their_stripes_catch_up() {
+    tell(1, spread_out(), async |sim| {
+        sim.world().await_within("the stripes to catch up", 4 * Duration::from_secs(CUT_S as u64));
+        let hubs = [0, 1, 2].map(|lane| hub(WEST, lane));
+        hubs.iter().for_each(|hub| sim.world().add_core(vec![*hub], Prices::default()));
+        cut_off_west(sim).await;
+        let replicas = peers(sim, |it| is_replica(it) && it.region() == WEST);
+        starve(sim, &replicas, Some(CENTRAL));
+        commit_each_second(sim, 2 * CUT_S..3 * CUT_S).await;
+        starve(sim, &replicas, None);
         opens(sim, WEST).await;
         sim.sleep(TIMEOUT).await;
         for hub in hubs {

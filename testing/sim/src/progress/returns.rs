@@ -206,6 +206,29 @@ fn a_hub_returns_harmlessly_though_every_old_record_waits_for_a_disk() {
     hub_returns(COLD_DISKS, World::crash, World::restart);
 }
 
+/// Its ordering thread gets a turn only at long intervals, as on a crowded host.
+#[test]
+fn a_hub_whose_turns_are_far_apart_catches_up_in_less_time_than_it_was_away() {
+    const BETWEEN_TURNS: Duration = Duration::from_millis(90);
+    const AWAY: Duration = Duration::from_secs(5);
+    tell(0, SimPlan::machine_per_lane(), async move |sim| {
+        let peak = Peak::begin(sim, Bulk::Read, Prices::default()).await;
+        let (slow, is_on, neighbour) = (hub(WEST, 2), peak.is_on.clone(), sim.clone());
+        sim.world().pause(slow);
+        sim.sleep(AWAY).await;
+        let crowding = sim.spawn(async move {
+            while is_on.get() {
+                neighbour.world().take_core_away(slow, BETWEEN_TURNS);
+                neighbour.sleep(BETWEEN_TURNS + Duration::from_micros(1)).await;
+            }
+        });
+        let it = peak.end_after(&[slow], World::resume).await;
+        sim.join(&[crowding]).await;
+        assert_harmless(&it);
+        assert!(it.caught_up_in < AWAY, "{it:?}");
+    });
+}
+
 /// One verdict takes every hub twice the silence for which a leader is replaced.
 #[test]
 fn ordering_goes_on_while_every_certifier_is_held_up() {
