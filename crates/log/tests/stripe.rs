@@ -90,8 +90,15 @@ impl StripeHarness {
         let changes = [("scan", Some(ValueRef::Bytes(&vec![0; bytes])))].into_iter().collect();
         let fingerprint = Fingerprint::of_write(&id, &entity, &changes);
         let NextWrite { settled_below, stamp, quota_kib, .. } = self.next;
-        let idempotency_key =
-            IdempotencyKey { id, settled_below, stamp, quota_kib, address: None, fingerprint };
+        let idempotency_key = IdempotencyKey {
+            id,
+            settled_below,
+            stamp,
+            quota_kib,
+            address: None,
+            fingerprint,
+            keeps_gaps: true,
+        };
         BatchedWrite { idempotency_key, entity, changes }
     }
 

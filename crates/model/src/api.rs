@@ -253,12 +253,15 @@ pub struct IdempotencyKey {
     pub address: Option<CallerAddress>,
     /// Left as the default for an id that a gateway made up, which is never used twice.
     pub fingerprint: Fingerprint,
+    /// If this request makes a dedup table drop outcomes, the table records which ids those had, so
+    /// that the ids between them can still run. Gateways set it from edition 3 on.
+    pub keeps_gaps: bool,
 }
 
 impl IdempotencyKey {
     pub fn new(id: RequestId, settled_below: u64) -> Self {
-        let (stamp, quota_kib, address, fingerprint) = Default::default();
-        Self { id, settled_below, stamp, quota_kib, address, fingerprint }
+        let (stamp, quota_kib, address, fingerprint, keeps_gaps) = Default::default();
+        Self { id, settled_below, stamp, quota_kib, address, fingerprint, keeps_gaps }
     }
 }
 
@@ -279,17 +282,21 @@ enum KeySource {
     Unknown,
     Address(CallerAddress),
     Stamped(Option<CallerAddress>, Stamp),
+    KeepingGaps(Option<CallerAddress>),
+    StampedAndKeepingGaps(Option<CallerAddress>, Stamp),
 }
 
 impl<Id> StoredKey<Id> {
     pub fn with_id(&self, id: RequestId) -> IdempotencyKey {
         let Self { settled_below, quota_kib, fingerprint, .. } = *self;
-        let (address, stamp) = match self.source {
-            KeySource::Unknown => (None, None),
-            KeySource::Address(address) => (Some(address), None),
-            KeySource::Stamped(address, stamp) => (address, Some(stamp)),
+        let (address, stamp, keeps_gaps) = match self.source {
+            KeySource::Unknown => (None, None, false),
+            KeySource::Address(address) => (Some(address), None, false),
+            KeySource::Stamped(address, stamp) => (address, Some(stamp), false),
+            KeySource::KeepingGaps(address) => (address, None, true),
+            KeySource::StampedAndKeepingGaps(address, stamp) => (address, Some(stamp), true),
         };
-        IdempotencyKey { id, settled_below, stamp, quota_kib, address, fingerprint }
+        IdempotencyKey { id, settled_below, stamp, quota_kib, address, fingerprint, keeps_gaps }
     }
 }
 
@@ -312,8 +319,13 @@ impl From<StoredKey<RequestId>> for IdempotencyKey {
 
 impl Serialize for IdempotencyKey {
     fn serialize<S: serde::Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
-        let Self { ref id, settled_below, stamp, quota_kib, address, fingerprint } = *self;
+        let Self { ref id, settled_below, stamp, quota_kib, address, fingerprint, keeps_gaps } =
+            *self;
         let source = match (address, stamp) {
+            (address, None) if keeps_gaps => KeySource::KeepingGaps(address),
+            (address, Some(stamp)) if keeps_gaps => {
+                KeySource::StampedAndKeepingGaps(address, stamp)
+            }
             (None, None) => KeySource::Unknown,
             (Some(address), None) => KeySource::Address(address),
             (address, Some(stamp)) => KeySource::Stamped(address, stamp),

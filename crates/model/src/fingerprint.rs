@@ -10,10 +10,10 @@ use serde::{Deserialize, Serialize};
 use sha2::{Digest, Sha256};
 use smallvec::SmallVec;
 
-use crate::api::Call;
+use crate::api::{Call, IdempotencyKey};
 use crate::codec::Trailing;
 use crate::transaction::Removal;
-use crate::{AsOf, Changes, Key, RequestId, Transaction, WriteIntent, codec};
+use crate::{AsOf, Changes, Edition, Editions, Key, RequestId, Transaction, WriteIntent, codec};
 
 /// The first eight bytes of a SHA-256. Matching another client's request takes 2⁶⁴ tries. A client
 /// could find two of its own that collide in 2³², and would deceive only itself.
@@ -62,22 +62,26 @@ fn unscoped(id: &RequestId) -> (&str, u64) {
 }
 
 impl Call {
-    /// Puts the request's fingerprint in its idempotency key, if it has one.
+    /// Fills in what a gateway adds to each of the request's idempotency keys: the fingerprint, and
+    /// whether it [keeps gaps](IdempotencyKey::keeps_gaps).
     pub fn take_fingerprint(&mut self) {
+        let keeps_gaps = Editions::in_force().written >= Edition::THIRD;
+        let fill = |key: &mut IdempotencyKey, fingerprint: Fingerprint| {
+            (key.fingerprint, key.keeps_gaps) = (fingerprint, keeps_gaps);
+        };
         match self {
             Self::Write { idempotency_key: Some(key), entity, changes, ack: _ } => {
-                key.fingerprint = Fingerprint::of_write(&key.id, entity, changes);
+                fill(key, Fingerprint::of_write(&key.id, entity, changes));
             }
             Self::Writes { writes, .. } => {
                 for write in writes {
                     if let Some(key) = &mut write.idempotency_key {
-                        key.fingerprint =
-                            Fingerprint::of_write(&key.id, &write.entity, &write.changes);
+                        fill(key, Fingerprint::of_write(&key.id, &write.entity, &write.changes));
                     }
                 }
             }
             Self::Transact { idempotency_key: Some(key), transaction } => {
-                key.fingerprint = Fingerprint::of_transaction(&key.id, transaction);
+                fill(key, Fingerprint::of_transaction(&key.id, transaction));
             }
             _ => {}
         }

@@ -16,8 +16,15 @@ fn a_borrowed_write_is_the_write_that_was_packed() {
     let (fingerprint, quota_kib) =
         (Fingerprint::of_write(&id, &entity, &changes), 5.try_into().ok());
     let address = Some(std::net::IpAddr::from([10, 0, 0, 7]).into());
-    let idempotency_key =
-        IdempotencyKey { id, settled_below: 7, stamp: None, quota_kib, address, fingerprint };
+    let idempotency_key = IdempotencyKey {
+        id,
+        settled_below: 7,
+        stamp: None,
+        quota_kib,
+        address,
+        fingerprint,
+        keeps_gaps: false,
+    };
     let packed = BatchedWrite { idempotency_key, entity, changes };
     let record = Batch { time: LogTime::ZERO, updates: vec![packed.clone()] }.pack(
         TIME,

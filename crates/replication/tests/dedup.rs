@@ -336,6 +336,48 @@ fn a_client_that_keeps_its_name_takes_an_eighth_at_most_and_nothing_is_forgotten
     }
 }
 
+/// As a gateway logs it from edition 3 on.
+fn keeping_gaps(key: IdempotencyKey) -> IdempotencyKey {
+    IdempotencyKey { keeps_gaps: true, ..key }
+}
+
+/// Each client's first ids were lost in a cut, so it settles nothing. Its later ones fill the table.
+#[test]
+fn requests_that_never_arrived_can_run_after_later_outcomes_have_been_dropped() {
+    let mut table = DedupTable::default();
+    let key = |client, sequence| keeping_gaps(key_for(client, sequence, 1));
+    let of_all_clients = |sequence| (0..3_000).map(move |client| key(client, sequence));
+    assert!((100..1_000).flat_map(of_all_clients).all(|it| run(&mut table, &it, 0)));
+    assert!(table.status().bytes < 48 << 20, "{:?}", table.status());
+    assert!(of_all_clients(100).all(|it| table.lookup(&it) == DedupResult::TooOld));
+    assert!((1..100).flat_map(of_all_clients).all(|it| run(&mut table, &it, 0)));
+}
+
+/// Clients of both editions skip ids and come back to them, with strides that fill a word each or share one.
+#[test]
+fn a_record_of_dropped_ids_stays_within_its_quota_and_lets_none_run_twice() {
+    const KIB: u32 = 256;
+    let (mut table, mut runs) = (DedupTable::default(), BTreeMap::new());
+    for step in 0..200_000u64 {
+        let (client, nth) = (step % 8, step / 8);
+        let nth = if step % 7 == 0 { nth.saturating_sub(step % 1_001) } else { nth };
+        let sequence = 1 + nth * [1, 3, 64, 1_000][client as usize % 4];
+        let key = stamped(1, held_by(0, KIB, key_for(client as usize, sequence, client / 4)));
+        let key = if step % 50_000 < 49_000 { keeping_gaps(key) } else { key };
+        if table.lookup(&key) == DedupResult::New {
+            assert_eq!(runs.insert((client, sequence), step), None, "{key:?} ran twice");
+            assert!(run(&mut table, &key, 0));
+        }
+        if step % 10_000 == 0 {
+            let status = table.status();
+            assert!(status.clients == 8.min(step + 1) && status.bytes <= u64::from(KIB) << 10);
+            table = codec::decode(&codec::encode(&table)).unwrap();
+            table.undo(|_| false);
+            assert_eq!(table.status(), status);
+        }
+    }
+}
+
 #[test]
 fn a_long_session_takes_ids_in_any_order_and_settles_them_in_order() {
     const COUNT: u64 = 60_000;

@@ -71,11 +71,12 @@ impl<T> Entries<T> {
         None
     }
 
-    /// Returns the sequence of the last one dropped.
-    pub(super) fn drop_oldest(&mut self, count: usize) -> Option<u64> {
-        let mut pop =
-            || self.older.pop_first().map(|(_, it)| it).or_else(|| self.newer.pop_front());
-        (0..count).fold(None, |last, _| pop().map(|it| it.sequence).or(last))
+    pub(super) fn drop_oldest(&mut self, count: usize) {
+        for _ in 0..count {
+            if self.older.pop_first().is_none() {
+                self.newer.pop_front();
+            }
+        }
     }
 
     pub(super) fn retain(&mut self, is_kept: impl Fn(&DedupEntry<T>) -> bool) {

@@ -106,7 +106,7 @@ impl<T: MemorySize> DedupTable<T> {
                 return true;
             }
             let usage = account.usage.get_mut(&session.address).expect("each client is charged");
-            usage.forgettable -= session.forgettable();
+            usage.forgettable -= session.forgettable(client);
             usage.bytes -= session.charge(client) - session.permanent(client);
             horizon = horizon.max(session.newest());
             session.change(self.steps.current, ClientSession::shrink);

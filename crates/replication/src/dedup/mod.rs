@@ -4,8 +4,8 @@
 //! **A request that has been forgotten is [`DedupResult::TooOld`], and never runs again.** No clock
 //! has a part in that. There are two ways to be forgotten:
 //!
-//! - Its client settles it (by `settled_below`), or sends many later ones while room is short. The
-//!   client's floor then covers its sequence ([`session`], [`reclaim`]).
+//! - Its client settles it (by `settled_below`), or sends many later ones while room is short. Its
+//!   sequence is then below the client's floor, or recorded as dropped ([`session`], [`reclaim`]).
 //! - Its client's whole name makes way for newer ones ([`forgetting`]). Its stamp is then no newer
 //!   than the horizon; or, if it had none, the floor is kept for ever.
 //!
@@ -292,13 +292,13 @@ impl<T: MemorySize> DedupTable<T> {
         }
         let before = known.map_or(0, |_| session.charge(client));
         let was_permanent = known.map_or(0, |_| session.permanent(client));
-        usage.forgettable -= session.forgettable();
+        usage.forgettable -= session.forgettable(client);
         // A leader may have taken it before the step that raised the floor had committed.
         if session.has_forgotten(key.id.sequence) {
             session.raised = self.steps.current;
         }
         session.change(self.steps.current, |it| it.add(time, key, outcome, room));
-        usage.forgettable += session.forgettable();
+        usage.forgettable += session.forgettable(client);
         let after = session.charge(client);
         usage.bytes = usage.bytes + after - before;
         let permanent = session.permanent(client) - was_permanent;
@@ -310,7 +310,7 @@ impl<T: MemorySize> DedupTable<T> {
             self.holders_bytes = self.holders_bytes + after - before;
             self.borrowed = self.borrowed + quota.borrowed(usage) - borrowed;
             self.permanent += permanent;
-            self.reclaim(quota);
+            self.reclaim(quota, key.keeps_gaps);
         }
         if !self.expires_by_age {
             self.make_room(quota, client);
@@ -418,7 +418,7 @@ impl<T: MemorySize> DedupTable<T> {
             for (client, session) in clients {
                 let oldest = session.active;
                 let usage = usage.entry(session.address).or_insert(Usage::new(oldest));
-                usage.forgettable += session.forgettable();
+                usage.forgettable += session.forgettable(client);
                 usage.bytes += session.charge(client);
                 usage.oldest = usage.oldest.min(oldest);
             }

@@ -17,8 +17,9 @@ fn is_wanted(borrowed: usize, used: usize, size: usize) -> bool {
 }
 
 impl<T: MemorySize> DedupTable<T> {
-    /// Call it when something has been added to `grown`.
-    pub(super) fn reclaim(&mut self, grown: DedupQuota<'_>) {
+    /// Call it when a request has been added to `grown`, with whether that
+    /// [keeps gaps](meridian_model::api::IdempotencyKey::keeps_gaps).
+    pub(super) fn reclaim(&mut self, grown: DedupQuota<'_>, keeps_gaps: bool) {
         let usage = self.usage(grown).expect("it has just been charged");
         let debtor = if is_wanted(grown.borrowed(usage), usage.bytes, grown.bytes) {
             Some((grown, usage))
@@ -31,29 +32,36 @@ impl<T: MemorySize> DedupTable<T> {
         };
         if let Some((quota, usage)) = debtor {
             let wanted = quota.borrowed(usage).div_ceil(2);
-            self.forget(&quota.account.into(), quota.address, quota.bytes, wanted);
+            self.forget(&quota.account.into(), quota.address, quota.bytes, wanted, keeps_gaps);
         }
     }
 
     /// Cuts the clients that have most down to one level, which frees about `wanted` bytes.
-    fn forget(&mut self, name: &Key, address: Option<CallerAddress>, bytes: usize, wanted: usize) {
+    fn forget(
+        &mut self,
+        name: &Key,
+        address: Option<CallerAddress>,
+        bytes: usize,
+        wanted: usize,
+        keeps_gaps: bool,
+    ) {
         let quota = DedupQuota { account: name, address, bytes };
         let account = self.accounts.get_mut(name).expect("it has borrowed");
         let usage = account.usage.get_mut(&address).expect("it has borrowed");
-        let sessions = account.clients.values().filter(|session| session.address == address);
-        let level =
-            level(sessions.map(|it| it.forgettable()).filter(|it| *it > 0).collect(), wanted);
+        let sessions = account.clients.iter().filter(|(_, session)| session.address == address);
+        let sizes = sessions.map(|(client, session)| session.forgettable(client));
+        let level = level(sizes.filter(|it| *it > 0).collect(), wanted);
         self.borrowed -= quota.borrowed(usage);
         for (at, (client, session)) in account.clients.iter_mut().enumerate() {
-            let (charge, forgettable) = (session.charge(client), session.forgettable());
+            let (charge, forgettable) = (session.charge(client), session.forgettable(client));
             if session.address != address || forgettable <= level {
                 continue;
             }
             if let Some(snapshot) = &mut self.snapshot {
                 snapshot.preserve(name, at, (client, session));
             }
-            session.change(self.steps.current, |it| it.forget(forgettable - level));
-            usage.forgettable -= forgettable - session.forgettable();
+            session.change(self.steps.current, |it| it.forget(forgettable, level, keeps_gaps));
+            usage.forgettable -= forgettable - session.forgettable(client);
             usage.bytes -= charge - session.charge(client);
             self.holders_bytes -= charge - session.charge(client);
         }

@@ -42,8 +42,8 @@ pub(super) struct ClientSession<T> {
     bytes: usize,
     entries: Entries<T>,
     marks: SessionMarks,
-    /// The last [step](super::ruled_out) that moved its floor or its newest stamp, or ran a request
-    /// below its floor.
+    /// The last [step](super::ruled_out) that moved its floor or its newest stamp, dropped an entry,
+    /// or ran a request below its floor.
     #[serde(skip)]
     pub raised: u64,
 }
@@ -57,8 +57,8 @@ struct SessionMarks {
     horizon: Option<LogExtent>,
     /// The newest stamp of its requests. `None` if any had no stamp.
     newest: Option<LogExtent>,
-    /// The unsettled requests whose entries have been dropped, if this is a gateway's own name. That
-    /// stands for many callers, so one's requests must not take the floor past another's.
+    /// The unsettled requests whose entries have been dropped. The floor stays below them for as long
+    /// as there is room for this, so that a request which has never arrived can still run.
     dropped: Option<Box<SequenceSet>>,
 }
 
@@ -99,10 +99,10 @@ impl SequenceSet {
         self.0.get(&(sequence / 64)).is_some_and(|word| word >> (sequence % 64) & 1 == 1)
     }
 
-    /// Drops the words below `floor`, and any beyond [`WORDS`]. Returns a floor that covers them.
-    fn trim(&mut self, mut floor: u64) -> u64 {
+    /// Drops the words below `floor`, and the oldest beyond `most`. Returns a floor that covers them.
+    fn trim(&mut self, mut floor: u64, most: usize) -> u64 {
         while let Some((&first, _)) = self.0.first_key_value()
-            && (first < floor / 64 || self.0.len() > WORDS)
+            && (first < floor / 64 || self.0.len() > most.min(WORDS))
         {
             self.0.pop_first();
             floor = floor.max((first + 1).saturating_mul(64));
@@ -132,9 +132,10 @@ impl<T: MemorySize> ClientSession<T> {
 
     /// Makes a change in this step of the log.
     pub(super) fn change(&mut self, step: u64, change: impl FnOnce(&mut Self)) {
-        let before = (self.floor, self.marks.newest);
+        let oldest = |it: &Self| it.entries.iter().next().map(|entry| entry.sequence);
+        let before = (self.floor, self.marks.newest, oldest(self));
         change(self);
-        if before != (self.floor, self.marks.newest) {
+        if before != (self.floor, self.marks.newest, oldest(self)) {
             self.raised = step;
         }
     }
@@ -193,35 +194,57 @@ impl<T: MemorySize> ClientSession<T> {
 
     /// What it counts for against its quota.
     pub(super) fn charge(&self, client: &str) -> usize {
-        let words = self.marks.dropped.as_ref().map_or(0, |it| it.0.len());
         match self.is_shrunk() {
             true => shrunk_bytes(client),
-            false => charge(client, self.bytes + words * WORD_BYTES),
+            false => charge(client, self.bytes + self.dropped_bytes()),
         }
     }
 
-    /// The part of its charge that is for entries before the [`LATEST`], which may be forgotten.
-    pub(super) fn forgettable(&self) -> usize {
+    fn dropped_bytes(&self) -> usize {
+        self.marks.dropped.as_ref().map_or(0, |it| it.0.len() * WORD_BYTES)
+    }
+
+    /// The part of its charge that is for requests before the [`LATEST`], which may be forgotten.
+    /// A gateway's own name stands for many callers, and keeps its record of dropped requests.
+    pub(super) fn forgettable(&self, client: &str) -> usize {
+        let dropped = if is_gateways(client) { 0 } else { self.dropped_bytes() };
         if self.entries.len() <= LATEST {
-            return 0;
+            return dropped;
         }
         let latest = self.entries.iter().rev().take(LATEST);
-        self.bytes - latest.map(|entry| DedupEntry::bytes_for(&entry.outcome)).sum::<usize>()
+        dropped + self.bytes
+            - latest.map(|entry| DedupEntry::bytes_for(&entry.outcome)).sum::<usize>()
     }
 
-    /// Drops its oldest entries, until it has freed `bytes` of those that are forgettable.
-    pub(super) fn forget(&mut self, bytes: usize) {
+    /// Drops its oldest entries, until about `kept` bytes of its `forgettable` ones are left.
+    pub(super) fn forget(&mut self, forgettable: usize, kept: usize, keeps_gaps: bool) {
         let (mut count, mut freed) = (0, 0);
         for entry in self.entries.iter().take(self.entries.len().saturating_sub(LATEST)) {
-            if freed >= bytes {
+            if freed >= forgettable - kept {
                 break;
             }
             (count, freed) = (count + 1, freed + DedupEntry::bytes_for(&entry.outcome));
         }
-        let last = self.entries.drop_oldest(count);
-        self.floor = self.floor.max(last.map_or(0, |last| last.saturating_add(1)));
+        self.drop_oldest(count, keeps_gaps, kept / 2);
         self.bytes -= freed;
         self.entries.fit_memory();
+    }
+
+    /// Drops so many entries. If it `keeps_gaps`, it records their sequences in up to `room` bytes.
+    /// The floor covers all that is not recorded.
+    fn drop_oldest(&mut self, count: usize, keeps_gaps: bool, room: usize) {
+        for sequence in self.entries.iter().take(count).map(|entry| entry.sequence) {
+            if !keeps_gaps {
+                self.floor = self.floor.max(sequence.saturating_add(1));
+            } else if sequence >= self.floor {
+                self.marks.dropped.get_or_insert_default().insert(sequence);
+            }
+        }
+        self.entries.drop_oldest(count);
+        if let Some(dropped) = &mut self.marks.dropped {
+            self.floor = dropped.trim(self.floor, room / WORD_BYTES);
+        }
+        self.marks.dropped.take_if(|dropped| dropped.0.is_empty());
     }
 
     /// Its charge, once a request has added `bytes` and dropped what it can.
@@ -234,14 +257,9 @@ impl<T: MemorySize> ClientSession<T> {
         let (sequence, bytes) = (key.id.sequence, DedupEntry::bytes_for(&outcome));
         let (count, freed) = self.surplus(key, bytes, room);
         self.floor = self.floor.max(key.settled_below);
-        if key.id.client.starts_with(RequestId::GATEWAY_PREFIX) {
-            let dropped = self.marks.dropped.get_or_insert_default();
-            let sequences = self.entries.iter().take(count).map(|entry| entry.sequence);
-            sequences.filter(|it| *it >= self.floor).for_each(|it| dropped.insert(it));
-            self.floor = dropped.trim(self.floor);
-            self.entries.drop_oldest(count);
-        } else if let Some(last) = self.entries.drop_oldest(count) {
-            self.floor = self.floor.max(last.saturating_add(1));
+        match is_gateways(&key.id.client) {
+            true => self.drop_oldest(count, true, usize::MAX),
+            false => self.drop_oldest(count, key.keeps_gaps, spare(key, room) / 2),
         }
         self.bytes = self.bytes - freed + bytes;
         self.marks.newest = key.stamp.and(self.marks.newest);
@@ -262,11 +280,7 @@ impl<T: MemorySize> ClientSession<T> {
     /// Entries before the [`LATEST`] are all kept until the account is short of room. The clients
     /// with most then lose their oldest, and one that sends `settled_below` is spared for longer.
     fn surplus(&self, key: &IdempotencyKey, bytes: usize, room: Headroom) -> (usize, usize) {
-        let spare = match key.settled_below {
-            0 => room.spare,
-            _ => room.spare.max(CLIENT_BYTES.min(room.free / 8)),
-        };
-        let (mut count, mut freed) = (0, 0);
+        let (spare, mut count, mut freed) = (spare(key, room), 0, 0);
         for entry in self.entries.iter() {
             let is_settled = entry.sequence < self.floor.max(key.settled_below);
             let has_moved_on = self.entries.len() - count > LATEST;
@@ -277,6 +291,18 @@ impl<T: MemorySize> ClientSession<T> {
         }
         (count, freed)
     }
+}
+
+/// The most that the client of this request may keep, if that is more than its latest entries.
+fn spare(key: &IdempotencyKey, room: Headroom) -> usize {
+    match key.settled_below {
+        0 => room.spare,
+        _ => room.spare.max(CLIENT_BYTES.min(room.free / 8)),
+    }
+}
+
+fn is_gateways(client: &str) -> bool {
+    client.starts_with(RequestId::GATEWAY_PREFIX)
 }
 
 fn charge(client: &str, entries_bytes: usize) -> usize {
