@@ -162,9 +162,14 @@ fn no_hub_skips_blocks_because_a_rebuilt_region_lacks_them() {
 #[test]
 #[should_panic(expected = "a region with small disks to be healthy")]
 fn a_region_with_an_eighth_of_the_disks_is_rebuilt_while_anothers_stores_are_down() {
+    // Whether its replicas fill before its stores are confirmed depends on the timing.
+    (1..=6).for_each(rebuild_with_an_eighth_of_the_disks);
+}
+
+fn rebuild_with_an_eighth_of_the_disks(seed: u64) {
     let mut plan = SimPlan::demo().with_scenario(Scenario::Flood(Flood::Writes));
     plan.small_region = Some((WEST, 8));
-    tell(1, plan, async |sim| {
+    tell(seed, plan, async |sim| {
         let stores = crash(sim, |it| matches!(it, Peer::Store { .. }) && it.region() == EAST);
         let load = SteadyLoad::new(sim);
         sim.spawn(load.clone().write(EAST, 500, Ack::Global));
