@@ -28,6 +28,8 @@ That prototype's ceiling of seven would make up a cut of ten minutes in 100 s, a
 
 ## The senders keep their controllers
 
+*They have since been [replaced](a-backlog-in-portions.md).*
+
 We meant to delete those too, since the prototype did well without them on disks in memory. They are what protects a slow disk.
 In the noisy column, every machine is paused for half of the time, and its packets are held for half of the time, in slices of 5 to 80 ms. That story was not kept.
 

@@ -15,3 +15,9 @@ Clearing the buffer when the source restarts was turned down, since a late messa
 
 ## Test
 `records_that_came_early_are_dropped_if_another_branch_fills_the_gap`, in `crates/replication/tests/replicas/following.rs`. The seed failed before the fix and passes with it, and it is in the sweep that CI runs.
+
+## The rest of its kind
+A second reader went through every other buffer of records. Verdict batches, commit batches and the feed carry their parent's hash, which is checked as each is used. Raft's waiting appends are for one boot, and a tape's read-ahead is emptied whenever records are replaced.
+
+One more hole was found. A mirror compared a message's parent, and the records that it still held. If a fold had just made it skip past the first of them, it compared nothing, and appended the rest, which could be of the branch that it had dropped.
+It now compares fingerprints at the last record that it already has, which is one rule in place of two. `records_that_begin_before_a_mirrors_base_must_still_continue_its_branch` failed before that.
