@@ -127,6 +127,7 @@ Triples are east / central / west, in ms. The least that physics allows a commit
 - [flow-control](flow-control.md): stages report their queues, and calls and backlogs get credit by those.
 - [flight-time](flight-time.md): a flood's writes in flight are bounded by time, since grants come too late.
 - [noisy-fleet](noisy-fleet.md): no rate follows the worst of many machines. *Deleting the sum of queues was needed, and far from enough.*
+- [shedding-at-the-client](shedding-at-the-client.md): a gateway tells each token what share of its calls to keep back. *The stores' grants could not go.*
 - [three-times-capacity](three-times-capacity.md): a congestion window in the client, and reads that yield to transactions.
 - [full-disks](full-disks.md): budgets come from the real disk, and a full one is waited out.
 - [trimming-by-growth](trimming-by-growth.md): a log is trimmed, and stores save, when the space is wanted.

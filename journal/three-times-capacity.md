@@ -1,5 +1,7 @@
 # Three times capacity, on shared cores
 
+[Shedding at the client](shedding-at-the-client.md) has since replaced the window, and the steering of the cores.
+
 **The problem.** With [reported capacity](reported-capacity.md), a burst of transactions on one simulated core was served at 53% of capacity in its worst 3 s.
 On 33 machines, [twice the peak](peak-and-twice-the-peak.md) cut acked updates to a third: the gateways' threads went to calls that they refused, and clients dialled again.
 
@@ -12,7 +14,7 @@ On 33 machines, [twice the peak](peak-and-twice-the-peak.md) cut acked updates t
 
 ## What was built
 
-- **The Rust client has [a congestion window](../crates/client/src/link/throttle.rs)** for each kind of call, from the first refusal that names a resource. It refuses the excess itself, with hints that it books as a gateway does.
+- **The Rust client has a congestion window** for each kind of call, from the first refusal that names a resource. It refuses the excess itself, with hints that it books as a gateway does.
   An `unknown` within a timeout of under 600 ms counts as a refusal.
 - **It neither pings nor hedges** for 5 s after a refusal, except for a ping after a second of silence.
 - **On the cores, each class is steered by what it alone is served,** and reads aim at a queue of 100 ms, where transactions aim at 300.

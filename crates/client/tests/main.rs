@@ -6,4 +6,3 @@ mod hedge;
 mod resend;
 mod shedding;
 mod slow_links;
-mod throttle;

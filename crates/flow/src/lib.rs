@@ -7,6 +7,8 @@
 //! 3. Each gateway's [`Scheduler`] starts a call once it has been granted all of its [`Claim`].
 //!    Until then the call waits for the resource that it lacks, and holds up no call that does not
 //!    need that one. A [`Refusal`] names the resource.
+//! 4. Waiting and refusing take a gateway's cores too. So where those are short, or a queue has begun to refuse,
+//!    its [`Shedder`] tells the clients what share of their calls to keep back.
 //!
 //! **A new bottleneck may add a resource, and never a queue or a controller.** The nearest relatives
 //! are FoundationDB's Ratekeeper and the Rate Control Protocol. See `journal/reported-capacity.md`.
@@ -14,6 +16,7 @@
 mod admit;
 mod capacity;
 mod share;
+mod shed;
 pub mod tenant;
 
 use std::time::Duration;
@@ -25,6 +28,7 @@ pub use capacity::resource::{Class, Resource, Shared};
 pub use capacity::usage::{BusyShare, Meter, Usage};
 pub use capacity::{Capacity, Profile, StandingQueue, work};
 pub use share::{Allocator, ByClass, Grant, Rates, ResourceStatus};
+pub use shed::{Account, Levels, PermitQueue, Round, Shedder};
 
 /// How often usage, demand and grants are exchanged.
 pub const ROUND: Duration = Duration::from_millis(100);

@@ -58,38 +58,6 @@ fn writes_yield_at_a_queue_that_limits_no_transaction() {
     assert!((300..350).contains(&granted[1].rates[(KV, Class::Write)]));
 }
 
-/// What one gateway is granted of the cores, for transactions and for reads. It has long been served
-/// 6,000 of the former and 1,000 of the latter, and now wants ten times as many reads.
-fn cores_granted(busy: f64, queue_ms: u64) -> [u32; 2] {
-    let file = ClusterFile::example(ClusterId(1), &["east"], 1, 1);
-    let mut allocator = Allocator::new(&Cluster::new(file).unwrap(), Region(0));
-    let usage = Usage::new(7e3, busy, Duration::from_millis(queue_ms));
-    let lines = [Class::Transaction, Class::Read].map(|class| (Shared::Cores, class));
-    let mut grant_for = |reads| {
-        let mut rates = Rates::default();
-        (rates[lines[0]], rates[lines[1]]) = (7_500, reads);
-        allocator.note_served([6_000, 1_000, 0, 0]);
-        let usage = |it| (it == Shared::Cores).then_some(usage);
-        allocator.allocate(usage, &[(0, rates)].into(), &[])[&0].rates
-    };
-    (0..40).for_each(|_| _ = grant_for(1_250));
-    let [.., last] = [12_500; 5].map(grant_for);
-    lines.map(|line| last[line])
-}
-
-#[test]
-fn on_the_cores_reads_yield_a_little_at_a_queue_that_limits_no_transaction() {
-    let target_ms = Shared::Cores.target_delay(Class::Read).as_millis() as u64;
-    let [transactions, reads] = cores_granted(1.0, target_ms + 100);
-    assert!(transactions > 100_000 && (890..=910).contains(&reads), "{transactions}, {reads}");
-}
-
-#[test]
-fn a_burst_of_reads_is_held_back_before_any_queue_forms_only_if_the_gateways_are_busy() {
-    assert!((1_250..1_500).contains(&cores_granted(1.0, 0)[1]));
-    assert!(cores_granted(0.3, 0)[1] >= 12_500);
-}
-
 const TARGET: Duration = Duration::from_millis(50);
 
 /// The estimate after four seconds of each usage in turn, for a demand of 500 a second.

@@ -3,3 +3,4 @@
 mod allocation;
 mod in_flight;
 mod retries;
+mod shedding;

@@ -9,6 +9,7 @@ use std::str::FromStr;
 use std::time::Duration;
 
 use crate::api::{Call, Code, Error};
+use crate::durations;
 
 /// A draw is below this, and a share is at most this.
 pub const DRAWS: u16 = 1_000;
@@ -16,6 +17,7 @@ pub const DRAWS: u16 = 1_000;
 pub const RESOURCE: &str = "cores";
 /// How long a shed call waits before its second try.
 pub const RETRY_AFTER: Duration = Duration::from_millis(250);
+const LONGEST_WAIT: Duration = Duration::from_secs(10);
 
 /// The calls that can be shed, in the order in which they yield.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -127,6 +129,22 @@ impl Level {
             return Err(refusal.for_lack_of(RESOURCE).retry_after(RETRY_AFTER));
         }
         Ok(())
+    }
+
+    /// As [`Self::admit`], at a gateway. It uses its `own_draw` for a caller that has sent none. Each try of such
+    /// a caller costs a refusal, so the more is shed, the later it is told to come back.
+    pub fn admit_at_gateway(
+        self,
+        priority: Option<Priority>,
+        sent_draw: Option<u16>,
+        own_draw: u16,
+    ) -> Result<(), Error> {
+        let (Some(priority), None) = (priority, sent_draw) else {
+            return self.admit(priority, sent_draw.unwrap_or(own_draw));
+        };
+        let kept = 1.0 - f64::from(self.0[priority as usize]) / f64::from(DRAWS);
+        let wait = durations::seconds(RETRY_AFTER.as_secs_f64() / kept.max(0.5).powi(6));
+        self.admit(Some(priority), own_draw).map_err(|it| it.retry_after(wait.min(LONGEST_WAIT)))
     }
 }
 

@@ -3,11 +3,13 @@
 use std::convert::Infallible;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
+use std::time::Duration;
 
 use anyhow::Result;
 use axum::Router;
 use meridian_model::api::{Call, Code, Error};
-use meridian_model::{Cluster, Peer};
+use meridian_model::shedding::{CallFamily, Level};
+use meridian_model::{Cluster, Key, Peer};
 use tokio::net::TcpListener;
 use tokio::task::JoinSet;
 
@@ -69,6 +71,7 @@ impl ClientPort {
             None => Authenticator::plain(&cluster.nodes()[index].api),
         };
         let authenticator = authenticator.with_memory_for_streams(queues.streams);
+        let authenticator = authenticator.reporting_to(Arc::clone(&local.shedding));
         let acceptors = acceptors(cluster, index);
         let max_clients = queues.clients / acceptors.len();
         for executor in acceptors {
@@ -107,6 +110,19 @@ impl Service for GatewayHandle {
 
     fn refused(&self, call: &Call, code: Code) {
         self.calls.refused(call, code);
+    }
+
+    fn level(&self, holder: Option<&Key>, session: Option<u64>) -> Option<Level> {
+        self.transport.local.shedding.level(holder, session)
+    }
+
+    fn note_wait(&self, wait: Duration) {
+        self.transport.local.shedding.note_unread(wait);
+    }
+
+    fn on_shed(&self, family: CallFamily) {
+        self.calls.shed(family);
+        self.transport.local.shedding.note_shed();
     }
 
     fn draining(&self) -> Option<Error> {

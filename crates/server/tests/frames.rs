@@ -3,14 +3,13 @@
 #![allow(clippy::disallowed_methods, reason = "these tests do IO")]
 
 use std::collections::BTreeMap;
-use std::sync::Arc;
-use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::Duration;
 
 use meridian_api::frames::{self, Deframer, PING};
 use meridian_api::proto::SESSION_REQUESTS;
 use meridian_harness::{GatewayBehaviour, TestCluster, serve_stub, upgrade, write};
-use meridian_model::api::{Call, CallRequest, CallResponse, Code, Error, Reply};
+use meridian_model::api::{Call, CallRequest, CallResponse, Code, Reply};
+use meridian_model::shedding::Level;
 use meridian_model::{Bookmark, ClusterId, Position, limits};
 use meridian_server::front::GatewayJob;
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
@@ -101,26 +100,20 @@ async fn a_client_that_never_pings_gets_no_pong() {
     assert_eq!(tag, 1);
 }
 
-/// Or a flood would wait in the socket, and only calls whose callers had given up would be served.
+/// Decoding a flood would take the time that its refusal is meant to save.
 #[tokio::test]
-async fn an_overloaded_session_that_falls_behind_catches_up_by_refusing_requests_unread() {
+async fn a_session_that_ignores_its_level_is_refused_before_its_requests_are_decoded() {
     const CALLS: u64 = 500;
-    let request = meridian_harness::request(Call::Import { recipe: "x".repeat(1 << 10) });
     let mut sent = Vec::new();
-    (1..=CALLS)
-        .for_each(|tag| frames::put_request(tag, &request, limits::TIMEOUT, &mut sent).unwrap());
-    for code in [Code::Overloaded, Code::Unavailable] {
-        let read = Arc::new(AtomicU64::new(0));
-        let counter = Arc::clone(&read);
-        let gateway = move |job| {
-            let GatewayJob::Call(_, caller) = job else { return };
-            counter.fetch_add(1, Ordering::Relaxed);
-            std::thread::sleep(Duration::from_millis(2));
-            caller.send(Err(Error::new(code, "no").retry_after(Duration::from_secs(1))));
-        };
-        let answers = session(&serve_stub(gateway, 64 << 20).await.0, &sent).await;
+    for tag in 1..=CALLS {
+        // A `write` whose one byte is no protobuf.
+        sent.extend([&3_u32.to_le_bytes()[..], &tag.to_le_bytes(), &[2 << 3 | 2, 1, 255]].concat());
+    }
+    let cluster = TestCluster::start().await;
+    for (shed, code) in [(1_000, Code::Overloaded), (0, Code::Invalid)] {
+        cluster.state().level = Some(Level([shed, 0, 0]));
+        let answers = session(cluster.address(3), &sent).await;
         assert_eq!(answers, (1..=CALLS).map(|tag| (tag, vec![Some(code)])).collect());
-        assert_eq!(read.load(Ordering::Relaxed) < CALLS, code == Code::Overloaded, "{code:?}");
     }
 }
 

@@ -8,7 +8,6 @@ mod driver;
 mod probe;
 #[cfg(test)]
 mod tests;
-mod throttle;
 
 use std::collections::BTreeMap;
 use std::sync::{Arc, Mutex};
@@ -27,7 +26,6 @@ use tokio::time::Instant;
 pub(crate) use self::access::Access;
 pub(crate) use self::probe::PingResult;
 use self::probe::PingState;
-use self::throttle::{Throttle, ThrottledKind};
 use crate::lock;
 
 /// Room for most requests, so that their buffer is allocated once.
@@ -123,21 +121,13 @@ struct LinkState {
     /// The tag of the latest request. It starts at that of a ping, which no request may have.
     last_tag: u64,
     /// By tag. A request stays here until it is answered, even if its caller stops waiting.
-    unanswered: BTreeMap<u64, UnansweredRequest>,
-    /// Indexed by [`ThrottledKind`].
-    throttles: [Throttle; 3],
+    unanswered: BTreeMap<u64, oneshot::Sender<GatewayAnswer>>,
     probe: PingState,
     /// The level on the latest answer, if that had one, and when it came.
     level: Option<(Level, Instant)>,
     /// When the gateway last refused a call for overload, or said that it is busy.
     overloaded: Option<Instant>,
     driver: Option<Waker>,
-}
-
-struct UnansweredRequest {
-    kind: Option<ThrottledKind>,
-    timeout: Duration,
-    caller: oneshot::Sender<GatewayAnswer>,
 }
 
 /// The right to send one request.
@@ -200,8 +190,8 @@ impl GatewayLink {
 }
 
 impl<'a> SendPermit<'a> {
-    /// If this fails, nothing was sent: the request is invalid, the link has closed, or its [`throttle`]
-    /// says [`Code::Overloaded`]. The future fails if the link closes before the answer comes.
+    /// If this fails, nothing was sent: the request is invalid, the link has closed, or the gateway's
+    /// level says [`Code::Overloaded`]. The future fails if the link closes before the answer comes.
     pub(crate) fn send(
         self,
         request: &CallRequest,
@@ -213,8 +203,6 @@ impl<'a> SendPermit<'a> {
         if let Some(error) = &state.why_closed {
             return Err((**error).clone());
         }
-        let kind = ThrottledKind::of(&request.call);
-        kind.map_or(Ok(()), |kind| state.throttles[kind as usize].check())?;
         let ticket = state.ticket(&request.call, stage)?;
         let tag = state.last_tag + 1;
         let delay = match request.call {
@@ -229,10 +217,7 @@ impl<'a> SendPermit<'a> {
         frames::put_ticketed_request(tag, request, timeout, ticket, &mut state.outgoing)?;
         let (sender, answer) = oneshot::channel();
         state.last_tag = tag;
-        state
-            .unanswered
-            .insert(tag, UnansweredRequest { kind, timeout: request.timeout, caller: sender });
-        kind.inspect(|kind| state.throttles[*kind as usize].on_sent());
+        state.unanswered.insert(tag, sender);
         state.batch_delay = if is_sooner { delay } else { state.batch_delay };
         let driver = state.driver.take_if(|_| is_sooner);
         drop(state);
@@ -268,13 +253,12 @@ impl LinkShared {
 
     fn answer(&self, tag: u64, body: &[u8]) {
         let request = lock(&self.state).unanswered.remove(&tag);
-        let Some(UnansweredRequest { kind, timeout, caller }) = request else { return };
+        let Some(caller) = request else { return };
         self.permits.add_permits(1);
         let (answer, level) = (frames::read_answer(body), proto::decode_level(body));
         let mut state = lock(&self.state);
         state.level = level.map(|level| (level, Instant::now()));
         state.overloaded = state.level.map(|(_, heard)| heard).or(state.overloaded);
-        kind.inspect(|kind| state.throttles[*kind as usize].on_answer(&answer, timeout));
         match &answer {
             Err(error) if error.code == Code::Overloaded => state.overloaded = Some(Instant::now()),
             Err(error) if error.region_wide => {}

@@ -16,7 +16,7 @@ use smallvec::SmallVec;
 
 use crate::admit::line::{Line, LineId, Lines};
 use crate::capacity::usage::SATURATED;
-use crate::{Caller, Class, Grant, ROUND, Rates, Refusal, Resource, Shared, Usage};
+use crate::{Caller, Class, Grant, PermitQueue, ROUND, Rates, Refusal, Resource, Shared, Usage};
 
 /// A class may have this fraction of the gateway's memory for calls in flight: a megabyte a core.
 const PARTS_IN_FLIGHT: usize = 64;
@@ -249,6 +249,23 @@ impl Scheduler {
         lines.filter_map(|line| self.lines.get(*line)).map(|line| line.queue.len()).sum()
     }
 
+    /// How the calls of this class wait for the resources that all of them need.
+    pub fn permit_queue(&self, now: Instant, class: Class) -> PermitQueue {
+        let common = [Shared::Hubs, Shared::Stripes, Shared::KvApply, Shared::ConflictWindow];
+        let queues =
+            common.map(|it| self.lines.get((class, Resource::Shared(it))).map(|line| &line.queue));
+        let queues = || queues.iter().flatten();
+        let wait = queues().map(|queue| queue.wait()).max().unwrap_or_default();
+        PermitQueue { wait, is_refusing: queues().any(|queue| queue.is_shedding(now)) }
+    }
+
+    /// Counts calls that were shed before they came here.
+    pub fn count_shed(&mut self, calls: u64) {
+        if calls > 0 {
+            *self.refused.entry(Resource::Shared(Shared::Cores)).or_default() += calls;
+        }
+    }
+
     /// How many calls have been refused for want of each resource.
     pub fn refused(&self) -> Vec<(Resource, u64)> {
         self.refused.iter().map(|(resource, count)| (*resource, *count)).collect()
@@ -283,7 +300,8 @@ impl Scheduler {
         {
             return Instant::NEVER;
         }
-        line.bucket.opens_at(need.amount.into(), self.prepaid(line, need))
+        let amount = if need.line.1.holds_back(need.line.0) { need.amount } else { 0.0 };
+        line.bucket.opens_at(amount.into(), self.prepaid(line, need))
     }
 
     fn has_filled_flight_time(&self, line: &Line, need: Need) -> bool {

@@ -81,7 +81,8 @@ impl From<Refusal> for Error {
             }
             _ => (Code::Overloaded, "the region has more work than it can take"),
         };
-        Self::new(code, why).for_lack_of(resource).retry_after(retry_after)
+        let error = Self::new(code, why).for_lack_of(resource).retry_after(retry_after);
+        if code == Code::Unavailable { error.region_wide() } else { error }
     }
 }
 
@@ -114,6 +115,15 @@ impl WaitQueue {
 
     pub(crate) fn head(&self) -> Option<u64> {
         self.calls.head().map(|(id, _)| id)
+    }
+
+    /// How long it would take to serve all of its calls.
+    pub(crate) fn wait(&self) -> Duration {
+        durations::seconds(self.len() as f64 / self.passed_per_s.max(1.0))
+    }
+
+    pub(crate) fn is_shedding(&self, now: Instant) -> bool {
+        now < self.sheds_until
     }
 
     pub(crate) fn note_passed(&mut self) {

@@ -24,13 +24,11 @@ const MEASURED_ROUNDS: usize = 5;
 /// A queue *stands* if it lasts this many rounds. One that a stall has left is gone sooner.
 const STANDING_ROUNDS: usize = 3;
 /// The most that an estimate grows in a round. Its step grows by the same factor.
-const GROWTH: f64 = 1.3;
+pub(crate) const GROWTH: f64 = 1.3;
 /// The step with which an estimate grows after a queue, and beyond what has been measured.
-const FIRST_STEP: f64 = 0.01;
+pub(crate) const FIRST_STEP: f64 = 0.01;
 /// Batches grow with the load, so a resource may be tried at this multiple of what has been measured.
 const BEYOND_MEASURED: f64 = 1.15;
-/// The same for a whole thread. What it does can then double in about a second.
-const BEYOND_USE: f64 = 1.25;
 /// A resource that is less busy than this shows nothing of its capacity.
 const IDLE_BELOW: f64 = 0.2;
 
@@ -122,22 +120,6 @@ impl Capacity {
         } else if done > 0.0 {
             let excess = (self.estimate - done).clamp(0.0, done * (GROWTH - 1.0));
             (self.estimate, self.step) = (measured.min(done + excess / GROWTH), FIRST_STEP);
-        }
-    }
-
-    /// As [`Self::renew`], but while its thread is mostly busy the estimate stays just above what it does,
-    /// as in TCP's congestion window validation. A burst is then held back before its queue is heard of.
-    pub(crate) fn renew_near_use(&mut self, usage: Usage, wanted: f64) {
-        let steady = self.estimate.min(wanted);
-        self.renew(usage, wanted);
-        let lately = self.usage();
-        if lately.is_mostly_busy() && wanted >= self.profile.least {
-            let most = BEYOND_USE * f64::from(lately.done) / lately.busy_share().min(1.0);
-            self.estimate = self.estimate.min(most.max(steady));
-        }
-        // A step that grew this near to the target would pass it, and the rate would swing.
-        if self.queue() > self.profile.target / 2 {
-            self.step = FIRST_STEP;
         }
     }
 

@@ -29,8 +29,8 @@ impl Class {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
 pub enum Shared {
-    /// The processors that gateways share with other roles. Every call needs them, so this is where
-    /// plain writes yield to reads, and reads to transactions.
+    /// The processors that gateways share with other roles. Only bulk changes wait for them.
+    /// Other calls are [shed](crate::Shedder) instead.
     Cores,
     /// The threads of the hubs that lead.
     Hubs,
@@ -90,10 +90,7 @@ impl Shared {
         let (stripes, shards) = (cluster.stripes().len(), |kind| cluster.shards(kind).len());
         let gateways = cluster.regions().map(|it| cluster.gateways(it).len()).sum::<usize>();
         let (start, least) = match self {
-            Self::Cores => {
-                let each = if class == Class::Read { 60.0 } else { 300.0 };
-                (1e6 * gateways as f64, each * gateways as f64)
-            }
+            Self::Cores => (1e6 * gateways as f64, 300.0 * gateways as f64),
             Self::Hubs => (200e3, 250.0),
             Self::Stripes => (200e3 * stripes as f64, 500.0),
             Self::KvApply => (200e3 * shards(StoreKind::Kv) as f64, 25.0),
@@ -106,19 +103,12 @@ impl Shared {
             Self::BulkLink => (16e6, 2e6),
         };
         let is_timed = !matches!(self, Self::Cores | Self::Hubs | Self::Stripes);
-        let floor = match (self, class) {
-            // To refuse a write and its retries takes nearly as much of a core as to serve it.
-            (Self::Cores, Class::Write) => 0.3,
-            // Their part of a usual load, so a queue that they did not cause holds up few of them.
-            (Self::Cores, Class::Read) => 0.12,
-            _ => CLASS_FLOOR,
-        };
         let deepest_cut = if class < Class::Write { 0.5 } else { 0.25 };
         Profile {
             target: self.target_delay(class),
             start,
             least,
-            floor,
+            floor: CLASS_FLOOR,
             deepest_cut,
             largest_step: crate::capacity::LARGEST_STEP,
             is_timed,
@@ -157,7 +147,7 @@ impl Resource {
 
     /// Whether calls of this class wait for it. Otherwise their use is only counted.
     pub(crate) fn holds_back(self, class: Class) -> bool {
-        self != Self::Shared(Shared::BulkLink) || class == Class::Bulk
+        class == Class::Bulk || !matches!(self, Self::Shared(Shared::Cores | Shared::BulkLink))
     }
 }
 

@@ -36,16 +36,16 @@ impl Usage {
         f64::from(self.busy) / 1e3
     }
 
+    pub fn is_saturated(self) -> bool {
+        self.busy_share() >= SATURATED
+    }
+
     /// For threads whose queue is only inferred. If they have time to spare, the delay is that of a link,
     /// a disk or a neighbour on their host, and less work would not shorten it. Such a neighbour alone
     /// can make a thread look more than half busy.
     #[must_use]
     pub fn queued_only_if_saturated(self) -> Self {
-        if self.busy_share() >= SATURATED { self } else { Self { queue: Duration::ZERO, ..self } }
-    }
-
-    pub(crate) fn is_mostly_busy(self) -> bool {
-        self.busy_share() >= 0.5
+        if self.is_saturated() { self } else { Self { queue: Duration::ZERO, ..self } }
     }
 }
 

@@ -1,7 +1,6 @@
 //! Shares each resource's usable rate among a region's gateways.
 //!
 //! Classes are served in order, after each has had a small floor, and each aims at a queue of its own.
-//! On the cores only those aims set them in order.
 //! Within a class, shares are max-min fair: among regions, and then among a region's gateways. What a class could have had, and did
 //! not ask for, is divided equally too, so that a gateway can start on a new load before its demand
 //! has been heard.
@@ -69,10 +68,8 @@ pub struct ResourceStatus {
 
 #[derive(Debug)]
 pub struct Allocator {
-    /// What each class may use together with those above it; or of the cores, by itself.
+    /// What each class may use together with those above it.
     capacities: ByShared<ByClass<Capacity>>,
-    /// What each class has lately had of the cores, in a second.
-    served: ByClass<u32>,
     gateways_at_home: usize,
     gateways: usize,
 }
@@ -88,7 +85,6 @@ impl Allocator {
                     each
                 }
             }),
-            served: ByClass::default(),
             gateways_at_home: cluster.gateways(home).len(),
             gateways: cluster.regions().map(|region| cluster.gateways(region).len()).sum(),
         }
@@ -99,11 +95,6 @@ impl Allocator {
         let old = std::mem::replace(self, Self::new(cluster, home)).capacities;
         let pairs = self.capacities.as_flattened_mut().iter_mut().zip(old.as_flattened());
         pairs.for_each(|(new, old)| new.inherit(old));
-    }
-
-    /// Divides what the cores have done in this round among the classes.
-    pub fn note_served(&mut self, served: ByClass<u32>) {
-        self.served = served;
     }
 
     /// Runs one round, and returns a grant for each gateway at `home`. Those are their demands, and
@@ -123,17 +114,12 @@ impl Allocator {
             let wanted = Class::ALL.map(|class| regions.iter().map(demand(class)).sum::<f64>());
             let usage = usage(resource);
             let capacities = &mut self.capacities[resource as usize];
-            let shares = match resource {
-                Shared::Cores => class_by_class(capacities, usage, self.served, wanted),
-                _ => {
-                    let mut so_far = 0.0;
-                    for (capacity, wanted) in capacities.iter_mut().zip(wanted) {
-                        so_far += wanted;
-                        capacity.renew(usage.unwrap_or_default(), usage.map_or(0.0, |_| so_far));
-                    }
-                    among_classes(capacities.each_ref(), wanted)
-                }
-            };
+            let mut so_far = 0.0;
+            for (capacity, wanted) in capacities.iter_mut().zip(wanted) {
+                so_far += wanted;
+                capacity.renew(usage.unwrap_or_default(), usage.map_or(0.0, |_| so_far));
+            }
+            let shares = among_classes(capacities.each_ref(), wanted);
             let users = if resource.is_regional() { self.gateways_at_home } else { self.gateways };
             for (class, Share { share, spare, floor }) in Class::ALL.into_iter().zip(shares) {
                 // So a modest caller beside a flood does not wait for its demand to be heard.
@@ -159,13 +145,7 @@ impl Allocator {
 
     pub fn status(&self, resource: Shared) -> ResourceStatus {
         let own = self.capacity(resource);
-        let (mut capacity, mut usage) = (own.get() as u32, own.usage());
-        if resource == Shared::Cores {
-            let all = self.capacities[resource as usize].each_ref();
-            usage.done = all.map(|it| it.usage().done).into_iter().fold(0, u32::saturating_add);
-            capacity = capacity.saturating_add(usage.done - own.usage().done);
-        }
-        ResourceStatus { resource, capacity, usage }
+        ResourceStatus { resource, capacity: own.get() as u32, usage: own.usage() }
     }
 
     fn capacity(&self, resource: Shared) -> &Capacity {
@@ -198,31 +178,8 @@ pub(crate) fn among_classes(
     })
 }
 
-/// Steers each class by what it alone has been `served`, so only their targets set them in order.
-///
-/// Most transactions begin with a read, which takes a seventh of their work. If reads had what
-/// transactions leave, any error in that would come back sevenfold.
-fn class_by_class(
-    capacities: &mut ByClass<Capacity>,
-    usage: Option<Usage>,
-    served: ByClass<u32>,
-    wanted: ByClass<f64>,
-) -> ByClass<Share> {
-    std::array::from_fn(|class| {
-        let (capacity, wanted) = (&mut capacities[class], wanted[class]);
-        let own = usage.map(|usage| Usage { done: served[class], ..usage });
-        // A read that is let in may begin a transaction, and is wasted if that must be refused.
-        let is_read = class == Class::Read as usize;
-        let renew = if is_read { Capacity::renew_near_use } else { Capacity::renew };
-        renew(capacity, own.unwrap_or_default(), usage.map_or(0.0, |_| wanted));
-        let floor = capacity.floor_of(usage.map_or(0.0, |usage| usage.done.into()));
-        let most = floor.max(capacity.usable());
-        Share { share: wanted.min(most), spare: (most - wanted).max(0.0), floor }
-    })
-}
-
 /// The most that any one demand gets, when `total` is shared max-min fairly.
-fn fair_level(mut total: f64, demands: impl Iterator<Item = f64> + Clone) -> f64 {
+pub(crate) fn fair_level(mut total: f64, demands: impl Iterator<Item = f64> + Clone) -> f64 {
     if demands.clone().sum::<f64>() <= total {
         return f64::INFINITY;
     }

@@ -167,7 +167,6 @@ impl FlowControl {
             hubs.iter().map(|(_, (_, it))| &it.cores).max_by_key(|it| it.total().done)
         });
         let served = CoresUsage::served_by(fullest.map(|it| &it.served));
-        self.allocator.note_served(served);
         let usage = |resource| match resource {
             Shared::Cores => {
                 let each = by_region(|it| it.cores.total()).map(Usage::queued_only_if_saturated);

@@ -5,6 +5,7 @@ use std::time::Duration;
 
 use meridian_model::Outcome;
 use meridian_model::api::{Call, Code, Reply};
+use meridian_model::shedding::CallFamily;
 use prometheus_client::metrics::counter::Counter;
 use prometheus_client::metrics::family::Family;
 use prometheus_client::registry::Registry;
@@ -119,6 +120,16 @@ impl CallMetrics {
 
     pub(crate) fn refused(&self, call: &Call, code: Code) {
         self.0[CallKind::of(call) as usize].outcomes[OutcomeLabel::of(Err(code)) as usize].inc();
+    }
+
+    /// A call that is shed is not decoded, so any query counts as a read.
+    pub(crate) fn shed(&self, family: CallFamily) {
+        let kind = match family {
+            CallFamily::Write => CallKind::Write,
+            CallFamily::Transact => CallKind::Transact,
+            CallFamily::Query | CallFamily::Other => CallKind::Read,
+        };
+        self.0[kind as usize].outcomes[OutcomeLabel::Overloaded as usize].inc();
     }
 
     /// For each kind of call, how many were refused, or how many were not.

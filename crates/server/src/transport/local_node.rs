@@ -34,6 +34,7 @@ pub(crate) struct LocalNode {
     pub(super) started: Instant,
     pub(crate) keyring: Option<Arc<Keyring>>,
     pub(crate) agent: Inbox,
+    pub(crate) shedding: Arc<crate::front::SheddingBoard>,
     pub(crate) threads: Arc<Executors>,
     pub(super) receiving: BufferPool,
     pub(super) traffic: TransportMetrics,

@@ -3,7 +3,8 @@
 use std::cell::RefCell;
 use std::rc::Rc;
 
-use meridian_model::api::{At, Call, CallRequest, Reply};
+use meridian_model::api::{At, Call, CallRequest, Code, Reply};
+use meridian_model::shedding::{self, Stage};
 use meridian_model::{Key, Outcome, Read, Selection, StoreKind, limits};
 
 use super::*;
@@ -16,7 +17,18 @@ use crate::plan::Scenario;
 /// The transactions that every key-value store can apply in a second.
 const CAPACITY: u32 = 600;
 
-/// Tries again when it is told to, as the client libraries do, if that is within the deadline.
+/// How a story's callers behave.
+#[derive(Clone, Copy)]
+struct Callers {
+    timeout: Duration,
+    /// They heed the gateway's level and mark their reads, as the client libraries do.
+    listen: bool,
+}
+
+const DEAF: Callers = Callers { timeout: limits::DEFAULT_TIMEOUT, listen: false };
+const LISTENING: Callers = Callers { listen: true, ..DEAF };
+
+/// Tries again when it is told to, if that is within the deadline.
 async fn call_until(sim: &Sim, gateway: Peer, call: Call, deadline: Duration) -> Option<Reply> {
     loop {
         let timeout = deadline.checked_sub(sim.now())?;
@@ -33,15 +45,20 @@ async fn call_until(sim: &Sim, gateway: Peer, call: Call, deadline: Duration) ->
 }
 
 /// Reads a shipment that nobody else touches, and commits with that read.
-async fn reassign(sim: &Sim, gateway: Peer, serial: i64, timeout: Duration) -> Option<Outcome> {
-    let (entity, deadline) = (Key::from(format!("shipment/cold-{serial}")), sim.now() + timeout);
+async fn reassign(sim: &Sim, gateway: Peer, serial: i64, callers: Callers) -> Option<Outcome> {
+    let (entity, deadline) =
+        (Key::from(format!("shipment/cold-{serial}")), sim.now() + callers.timeout);
+    let send = async |call, stage| match callers.listen {
+        true => library::call(sim, gateway, call, stage, deadline).await,
+        false => call_until(sim, gateway, call, deadline).await,
+    };
     let get = Call::Read { entities: vec![(entity.clone(), Selection::All)], at: At::Recent };
-    let Reply::Read { position, .. } = call_until(sim, gateway, get, deadline).await? else {
+    let Reply::Read { position, .. } = send(get, Stage::First).await? else {
         unreachable!("it was a read")
     };
     let reads = vec![Read { entity: entity.clone(), attributes: Selection::All, position }];
     let call = transact(None, reads, vec![set_serial(entity, serial)]);
-    let Reply::Transact(outcome) = call_until(sim, gateway, call, deadline).await? else {
+    let Reply::Transact(outcome) = send(call, Stage::Unmarked).await? else {
         unreachable!("it was a transaction")
     };
     Some(outcome)
@@ -56,7 +73,7 @@ async fn offer_transactions(sim: &Sim, stages: &[(f64, u32)]) -> Vec<Vec<Duratio
 async fn offer_through(sim: &Sim, gateways: &[Peer], stages: &[(f64, u32)]) -> Vec<Vec<Duration>> {
     let stores = peers(sim, |it| matches!(it, Peer::Store { kind: StoreKind::Kv, .. }));
     stores.iter().for_each(|peer| sim.world().limit_speed(*peer, Some(CAPACITY)));
-    let seconds = offer(sim, gateways, CAPACITY, stages).await;
+    let seconds = offer(sim, gateways, CAPACITY, stages, DEAF).await;
     stores.iter().for_each(|peer| sim.world().limit_speed(*peer, None));
     seconds
 }
@@ -66,6 +83,7 @@ async fn offer(
     gateways: &[Peer],
     capacity: u32,
     stages: &[(f64, u32)],
+    callers: Callers,
 ) -> Vec<Vec<Duration>> {
     let (seconds, mut tasks) = (Rc::new(RefCell::new(Vec::new())), Vec::new());
     let shares = stages.iter().flat_map(|(share, length)| (0..*length).map(move |_| *share));
@@ -76,8 +94,8 @@ async fn offer(
             let (caller, seconds, serial) = (sim.clone(), seconds.clone(), tasks.len());
             let gateway = gateways[serial % gateways.len()];
             tasks.push(sim.spawn(async move {
-                let (began, timeout) = (caller.now(), limits::DEFAULT_TIMEOUT);
-                let outcome = reassign(&caller, gateway, serial as i64, timeout).await;
+                let began = caller.now();
+                let outcome = reassign(&caller, gateway, serial as i64, callers).await;
                 let latency = outcome.filter(Outcome::is_committed).map(|_| caller.now() - began);
                 seconds.borrow_mut()[second].push(latency.unwrap_or(Duration::MAX));
             }));
@@ -193,15 +211,26 @@ fn most_of_the_capacity_goes_to_a_burst_of_transactions_in_a_flood_of_writes() {
 const CORES_CAPACITY: u32 = 2_700;
 
 /// Both costs are twice those that match real nodes on two cores.
-async fn offer_on_one_core(sim: &Sim, stages: &[(f64, u32)]) -> Vec<Vec<Duration>> {
+async fn offer_on_one_core(
+    sim: &Sim,
+    stages: &[(f64, u32)],
+    callers: Callers,
+) -> Vec<Vec<Duration>> {
     sim.world().share_one_core(Duration::from_micros(16), Duration::from_nanos(130));
-    offer(sim, &peers(sim, |it| matches!(it, Peer::Gateway { .. })), CORES_CAPACITY, stages).await
+    offer(
+        sim,
+        &peers(sim, |it| matches!(it, Peer::Gateway { .. })),
+        CORES_CAPACITY,
+        stages,
+        callers,
+    )
+    .await
 }
 
 #[test]
 fn one_shared_core_keeps_up_with_its_capacity() {
     tell(1, SimPlan::demo(), async |sim| {
-        let last = offer_on_one_core(sim, &[(1.0, 6)]).await.pop().unwrap();
+        let last = offer_on_one_core(sim, &[(1.0, 6)], DEAF).await.pop().unwrap();
         let prompt = last.iter().filter(|it| **it < Duration::from_secs(1)).count();
         assert!(prompt >= last.len() * 9 / 10, "only {prompt} committed within a second");
     });
@@ -210,19 +239,56 @@ fn one_shared_core_keeps_up_with_its_capacity() {
 #[test]
 fn and_serves_most_of_it_throughout_a_burst() {
     tell(1, SimPlan::demo(), async |sim| {
-        let seconds = offer_on_one_core(sim, &[(0.5, 2), (3.0, 12)]).await;
+        let seconds = offer_on_one_core(sim, &[(0.5, 2), (3.0, 12)], DEAF).await;
         assert_served(&seconds[2..], CORES_CAPACITY);
     });
 }
 
-// Known issue: commits-collapse.
 #[test]
-#[should_panic(expected = "the aim is 80%")]
 fn one_shared_core_serves_four_fifths_of_its_capacity_throughout_a_burst() {
     tell(1, SimPlan::demo(), async |sim| {
-        let seconds = offer_on_one_core(sim, &[(0.5, 2), (3.0, 8)]).await;
+        let seconds = offer_on_one_core(sim, &[(0.5, 2), (3.0, 8)], LISTENING).await;
         let served = least_served_percent(&seconds[2..], CORES_CAPACITY);
         assert!(served >= 80, "{served}% was served, and the aim is 80%");
+    });
+}
+
+/// Callers have 300 ms. Short queues make smaller batches, so the core then commits only four fifths as many.
+#[test]
+fn one_shared_core_serves_most_of_a_burst_of_transactions_with_short_timeouts() {
+    tell(1, SimPlan::demo(), async |sim| {
+        let hasty = Callers { timeout: Duration::from_millis(300), ..LISTENING };
+        let seconds = offer_on_one_core(sim, &[(0.5, 2), (3.0, 8)], hasty).await;
+        let commits = seconds[2..].concat().into_iter().filter(|it| *it < Duration::MAX).count();
+        let percent = 100 * commits / 8 / (CORES_CAPACITY as usize * 4 / 5);
+        assert!(percent >= 80, "{percent}% was served, and the aim is 80%");
+    });
+}
+
+/// The oracle fails the run if any write that was refused reaches the log. So that this means something, many
+/// must be shed just as others are running out of time in the log.
+#[test]
+fn no_write_that_is_refused_in_an_overload_takes_effect() {
+    tell(1, SimPlan::demo(), async |sim| {
+        sim.world().share_one_core(Duration::from_micros(16), Duration::from_nanos(130));
+        let gateways = peers(sim, |it| matches!(it, Peer::Gateway { .. }));
+        let (errors, mut calls) = (Rc::new(RefCell::new(Vec::new())), Vec::new());
+        for (serial, &gateway) in (0..30_000).zip(gateways.iter().cycle()) {
+            let (caller, errors) = (sim.clone(), errors.clone());
+            let call = serial_write(shipment(serial % 4_096), serial, None, Ack::Global);
+            let request = CallRequest { call, bookmark: None, timeout: Duration::from_millis(300) };
+            calls.push(sim.spawn(async move {
+                let (_, answer) = caller.call(gateway, request, CallContext::default()).await;
+                errors.borrow_mut().extend(answer.err());
+            }));
+            sim.sleep(Duration::from_secs(1) / 15_000).await;
+        }
+        sim.join(&calls).await;
+        let errors = errors.take();
+        let shed =
+            errors.iter().filter(|it| it.lacked_resource() == Some(shedding::RESOURCE)).count();
+        let in_doubt = errors.iter().filter(|it| it.code == Code::Unknown).count();
+        assert!(shed > 1_000 && in_doubt > 1_000, "{shed} were shed, and {in_doubt} left in doubt");
     });
 }
 
@@ -280,7 +346,9 @@ async fn commit_far_away(sim: &Sim, seconds: i64) {
         let caller = sim.clone();
         tasks.push(sim.spawn(async move {
             let (serial, timeout) = ((1 << 20) + nth, Duration::from_secs(20));
-            let outcome = reassign(&caller, gateway(&caller, WEST), serial, timeout).await;
+            let outcome =
+                reassign(&caller, gateway(&caller, WEST), serial, Callers { timeout, ..DEAF })
+                    .await;
             assert!(outcome.as_ref().is_some_and(Outcome::is_committed), "it ended as {outcome:?}");
         }));
         sim.sleep(Duration::from_millis(250)).await;

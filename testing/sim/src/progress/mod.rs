@@ -7,6 +7,7 @@ mod backlogs;
 mod bursts;
 mod cadence;
 mod congestion;
+mod library;
 mod lone_node;
 mod long_cuts;
 mod noisy_fleet;

@@ -14,6 +14,7 @@ use meridian_stores::{JobClass, StoreJob};
 use super::clock::SimClock;
 use super::costly::CostlyStore;
 use super::process::{ProcessInput, SimRole, Volatile};
+use super::shedding::{account_of, admit, level_at};
 use super::{Pid, SimEvent, World};
 use crate::Detail;
 use crate::trace::headline;
@@ -139,7 +140,8 @@ impl World {
                 (ProcessInput::Call(id, call), SimRole::Gateway(gateway)) => {
                     let (request, mut context) = *call;
                     context.index = volatile.index;
-                    let from = context.from.clone();
+                    let (from, account, ticket) =
+                        (context.from.clone(), account_of(&context), context.ticket);
                     self.trace.print(Detail::Calls, time, format_args!("{me} {id:?} {request:?}"));
                     if self.oracle.has_logged(&request.call) {
                         self.coverage.note("client: write resent after it was logged");
@@ -152,7 +154,13 @@ impl World {
                         context,
                     );
                     volatile.calls.insert(id.0, now + request.timeout);
-                    gateway.call(now, id, from, request);
+                    match admit(level_at(gateway, &account), &request.call, ticket, &mut self.rng) {
+                        Ok(()) => {
+                            gateway.count(|| account, ticket.stage, &request);
+                            gateway.call(now, id, from, request);
+                        }
+                        Err(refusal) => volatile.shed.push((id, refusal)),
+                    }
                 }
                 _ => unreachable!("{me} was sent what is meant for another kind of role"),
             }
@@ -328,12 +336,19 @@ impl World {
 
     fn finish_calls(&mut self, pid: Pid) {
         let (time, process) = (self.queue.now(), &mut self.processes[pid]);
-        let Some(Volatile { hosted: SimRole::Gateway(gateway), calls, clock, .. }) =
+        let Some(Volatile { hosted: SimRole::Gateway(gateway), calls, shed, clock, .. }) =
             &mut process.volatile
         else {
             return;
         };
-        let (me, finished): (_, Vec<_>) = (process.peer, gateway.finished().collect());
+        let (me, finished): (_, Vec<_>) = (
+            process.peer,
+            shed.drain(..).map(|(id, it)| (id, Err(it))).chain(gateway.finished()).collect(),
+        );
+        if !finished.is_empty() {
+            self.levels_told
+                .insert(me, (level_at(gateway, &meridian_flow::Account::Anonymous), time));
+        }
         for (id, _) in &finished {
             assert!(calls.remove(&id.0).is_some(), "{me} finished {id:?}, which it did not have");
         }

@@ -17,6 +17,7 @@ mod nodes;
 mod process;
 mod replacing;
 mod shared_core;
+mod shedding;
 
 use std::collections::BTreeMap;
 use std::fmt;
@@ -99,6 +100,8 @@ pub(crate) struct World {
     last_words: BTreeMap<Pid, Status>,
     call_slots: BTreeMap<u64, CallSlot>,
     calls: u64,
+    /// The level on each gateway's latest answer to callers with no token or session, and when that was.
+    pub(crate) levels_told: BTreeMap<Peer, (Option<meridian_model::shedding::Level>, Duration)>,
     cores: Vec<SharedCore>,
     /// Which of those each process runs on, if any.
     core_users: meridian_model::UnorderedMap<Peer, usize>,
@@ -124,6 +127,7 @@ impl World {
             last_words: BTreeMap::new(),
             call_slots: BTreeMap::new(),
             calls: 0,
+            levels_told: BTreeMap::new(),
             cores: Vec::new(),
             core_users: meridian_model::UnorderedMap::default(),
             deadline: ("nothing", Duration::MAX),

@@ -5,6 +5,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use meridian_model::api::CallRequest;
+use meridian_model::api::Error;
 use meridian_model::{Cluster, Date, Index, Instant, LogId, Peer, Region, Shard, StoreKind, codec};
 use meridian_protocol::disk::TapeId;
 use meridian_protocol::status::Status;
@@ -96,6 +97,8 @@ pub(super) struct Volatile {
     pub(super) shown: BTreeMap<TapeId, Index>,
     /// A gateway's unfinished calls, each with the time that it runs out.
     pub(super) calls: BTreeMap<u64, Instant>,
+    /// The refusals of those that have been shed in this turn.
+    pub(super) shed: Vec<(CallId, Error)>,
 }
 
 impl SimProcess {
@@ -148,6 +151,7 @@ impl SimProcess {
             alarm: None,
             shown: BTreeMap::new(),
             calls: BTreeMap::new(),
+            shed: Vec::new(),
         });
         Ok(())
     }

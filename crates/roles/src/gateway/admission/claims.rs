@@ -2,8 +2,9 @@
 //! calls claim nothing, and so are never held back.
 
 use meridian_flow::{Claim, Class, Resource, Shared, work};
-use meridian_model::api::{Ack, PlainWrite};
+use meridian_model::api::{Ack, Call, PlainWrite};
 use meridian_model::query::QueryBudget;
+use meridian_model::shedding::Priority;
 use meridian_model::{Attributes, Edit, Transaction, ValueRef, cost};
 use meridian_protocol::records::Proposal;
 
@@ -119,6 +120,19 @@ impl ChangeWork {
         };
         let size = cost::change_class(self.cost).map(|size| size as u8);
         claim.add(Resource::InFlight(size), bytes as f64);
+    }
+}
+
+/// About what a call at this priority will take of the cores, with the rest of its transaction.
+pub(super) fn work_at_cores(call: &Call, priority: Priority) -> f64 {
+    match priority {
+        Priority::Write => {
+            call.plain_writes().map(|(.., it)| work::kv_write(it.as_bytes().len())).sum()
+        }
+        Priority::Get => work::READ_AT_CORES,
+        Priority::Transaction => {
+            work::READ_AT_CORES + work::TRANSACTION_AT_CORES + work::kv_write(0)
+        }
     }
 }
 

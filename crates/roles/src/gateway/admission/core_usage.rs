@@ -6,7 +6,7 @@
 
 use std::time::Duration;
 
-use meridian_flow::{BusyShare, ByClass, Claim, Meter, Resource, Shared, Usage};
+use meridian_flow::{BusyShare, ByClass, Claim, Meter, ROUND, Resource, Round, Shared, Usage};
 use meridian_model::Instant;
 use meridian_protocol::CoresUsage;
 
@@ -16,6 +16,14 @@ pub(super) struct CoreUsage {
     served: ByClass<Meter>,
     /// How long each of this round's light gets took.
     pub(super) gets: Vec<Duration>,
+    /// How long the usual one took in the round before.
+    earlier_get: Option<Duration>,
+    /// The longest that a connection has waited for its turn in this round.
+    pub(super) unread: Duration,
+    /// The part of its timeout that each of this round's light changes took, and their latest mean.
+    pub(super) changes: Vec<f64>,
+    timeout_taken: f64,
+    round_began: Instant,
 }
 
 impl CoreUsage {
@@ -23,13 +31,28 @@ impl CoreUsage {
         self.served[claim.class() as usize].add(claim.amount(Resource::Shared(Shared::Cores)));
     }
 
-    /// Ends the round that was `due` to end then.
-    pub(super) fn end_round(&mut self, now: Instant, due: Instant) -> CoresUsage {
+    /// Ends the round that was `due` to end then. Returns what the hubs and the shedder are to know of it.
+    pub(super) fn end_round(&mut self, now: Instant, due: Instant) -> (CoresUsage, Round) {
         self.gets.sort_unstable();
-        let usual = self.gets.get(self.gets.len() / 2).copied().unwrap_or_default();
+        let usual = self.gets.get(self.gets.len() / 2).copied();
         self.gets.clear();
+        // Busy stores answer in lumps, so one round without an answer does not show that the queue has gone.
+        let usual = usual.or(std::mem::replace(&mut self.earlier_get, usual)).unwrap_or_default();
+        self.timeout_taken = match self.changes.len() {
+            0 => self.timeout_taken / 2.0,
+            count => self.changes.drain(..).sum::<f64>() / count as f64,
+        };
         let served = self.served.each_mut().map(|it| it.take(now, Duration::ZERO).done);
         let Usage { busy, queue, .. } = Usage::new(0.0, self.thread.get(), usual.max(now - due));
-        CoresUsage { served, busy, queue }
+        let cores = CoresUsage { served, busy, queue };
+        let total = cores.total();
+        let round = Round {
+            length: (now - std::mem::replace(&mut self.round_began, now)).max(ROUND / 2),
+            served_per_s: total.done.into(),
+            at_cores: total.queued_only_if_saturated().queue + std::mem::take(&mut self.unread),
+            timeout_taken: if total.is_saturated() { self.timeout_taken } else { 0.0 },
+            ..Round::default()
+        };
+        (cores, round)
     }
 }

@@ -12,8 +12,12 @@ mod memory;
 
 use std::time::Duration;
 
-use meridian_flow::{Caller, Claim, Class, Connection, Grant, Resource, Scheduler, Usage};
-use meridian_model::api::Error;
+use meridian_flow::{
+    Account, Caller, Claim, Class, Connection, Grant, Resource, Round, Scheduler, Shared, Shedder,
+    Usage,
+};
+use meridian_model::api::{CallRequest, Error};
+use meridian_model::shedding::{Priority, Stage};
 use meridian_model::{Cluster, Instant, Key, Lane, Region, Stripe};
 use meridian_protocol::{Demand, RegionMetadata};
 
@@ -93,6 +97,7 @@ impl Permit {
 
 pub(crate) struct Admission {
     scheduler: Scheduler,
+    shedder: Shedder,
     memory: Ledger,
     cores: CoreUsage,
     disks: DiskPressureView,
@@ -106,6 +111,7 @@ impl Admission {
     pub(crate) fn new(now: Instant, cluster: &Cluster, home: Region) -> Self {
         Self {
             scheduler: Scheduler::new(now, cluster.gateways(home).len(), MEMORY_BYTES),
+            shedder: Shedder::default(),
             memory: Ledger::new(MEMORY_BYTES),
             cores: CoreUsage::default(),
             disks: DiskPressureView::new(cluster),
@@ -118,6 +124,28 @@ impl Admission {
     pub(crate) fn set_memory(&mut self, bytes: usize) {
         self.scheduler.set_memory(bytes);
         self.memory = Ledger::new(bytes);
+    }
+
+    /// Counts a call that its account's level has let through.
+    pub(crate) fn count(
+        &mut self,
+        account: impl FnOnce() -> Account,
+        stage: Stage,
+        request: &CallRequest,
+    ) {
+        if let Some(priority) = Priority::of_call(&request.call, stage) {
+            let work = claims::work_at_cores(&request.call, priority);
+            self.shedder.on_call(account, priority, work, request.timeout);
+        }
+    }
+
+    pub(crate) fn shedder(&self) -> &Shedder {
+        &self.shedder
+    }
+
+    pub(crate) fn on_front_end(&mut self, unread: Duration, shed: u64) {
+        self.cores.unread = self.cores.unread.max(unread);
+        self.scheduler.count_shed(shed);
     }
 
     pub(crate) fn leave(&mut self, permit: &mut Permit, was_served: bool) {
@@ -157,6 +185,7 @@ impl Admission {
         permit: &mut Permit,
         mut claim: Claim,
     ) -> Option<Claim> {
+        self.shedder.on_claim(claim.amount(Resource::Shared(Shared::Cores)));
         if !self.scheduler.admit(now, &mut claim) {
             return Some(claim);
         }
@@ -276,6 +305,11 @@ impl Admission {
         self.scheduler.on_answers(resource, answers, usage);
     }
 
+    /// A light change that was sent to the log has ended, after this `part` of its timeout.
+    pub(crate) fn note_change(&mut self, part: f64) {
+        self.cores.changes.push(part);
+    }
+
     /// A light get has taken this long.
     pub(crate) fn note_get(&mut self, took: Duration) {
         self.cores.gets.push(took);
@@ -289,7 +323,11 @@ impl Admission {
 
     /// Ends the round that was `due` to end then.
     pub(crate) fn end_round(&mut self, now: Instant, due: Instant) -> Demand {
-        let cores = self.cores.end_round(now, due);
-        Demand { rates: self.scheduler.end_round(now), cores }
+        let (cores, round) = self.cores.end_round(now, due);
+        let rates = self.scheduler.end_round(now);
+        let classes = [Class::Write, Class::Read, Class::Transaction];
+        let for_permits = classes.map(|class| self.scheduler.permit_queue(now, class));
+        self.shedder.end_round(Round { for_permits, ..round });
+        Demand { rates, cores }
     }
 }

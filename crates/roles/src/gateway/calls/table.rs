@@ -114,6 +114,13 @@ impl Calls {
             note_failure(now, entry.call.proceeded, group, parts);
         }
         let Entry { call, machine, .. } = &mut *entry;
+        if matches!(machine.phase(), Phase::Log(_))
+            && !call.is_slow
+            && call.deadline > call.proceeded
+        {
+            let part = (now - call.proceeded).div_duration_f64(call.deadline - call.proceeded);
+            parts.admission.note_change(part.min(1.0));
+        }
         let mut cx = Context::new(now, call, parts);
         machine.stop(&mut cx);
         cx.set_freshness(Freshness::Unknown);

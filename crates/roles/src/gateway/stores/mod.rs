@@ -23,7 +23,7 @@ mod tail;
 use std::collections::BTreeSet;
 use std::sync::Arc;
 
-use meridian_flow::{Resource, Shared};
+use meridian_flow::Resource;
 use meridian_model::query::{Query, QueryAnswer, QueryError, VerifyId};
 use meridian_model::{Cluster, Instant, Peer, Position, Region};
 use meridian_protocol::{CorrelationId, Effect};
@@ -109,7 +109,7 @@ impl Stores {
     /// A call must wait before it asks for these parts, because it `lacks` a resource.
     pub(crate) fn note_held_back(&mut self, now: Instant, parts: &ShardParts, lacks: Resource) {
         for (kind, shard) in shards_of(parts) {
-            if [Resource::Reads(kind, shard), Resource::Shared(Shared::Cores)].contains(&lacks) {
+            if lacks == Resource::Reads(kind, shard) {
                 self.router.note_crowded(now, (kind, shard));
             }
         }

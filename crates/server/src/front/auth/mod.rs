@@ -25,6 +25,7 @@ use tokio::runtime::Handle;
 use tokio::sync::{OwnedSemaphorePermit, Semaphore, SetOnce};
 use tokio::time::timeout;
 
+use crate::front::SheddingBoard;
 use crate::front::auth::token::{ConnectionTokens, HolderUsages, VerifiedToken};
 use crate::front::bridge::memory::{Disconnector, MemoryBudget};
 use crate::front::net::handshakes::HandshakeQueues;
@@ -117,6 +118,12 @@ impl Authenticator {
     #[must_use]
     pub fn with_memory_for_streams(self, bytes: usize) -> Self {
         Self { for_streams: MemoryBudget::new(bytes), ..self }
+    }
+
+    /// Has its connections tell `board` how long they wait to be read.
+    #[must_use]
+    pub(crate) fn reporting_to(self, board: Arc<SheddingBoard>) -> Self {
+        Self { pacer: Pacer::new(board).into(), ..self }
     }
 
     /// Counts a listener's places among those that the holders share.

@@ -5,6 +5,7 @@
 pub(super) mod memory;
 pub(super) mod multi_write;
 pub(super) mod responder;
+pub(super) mod shedding;
 
 use std::io;
 use std::sync::Arc;
@@ -49,6 +50,9 @@ pub trait Service: Send + Sync + 'static {
     fn level(&self, _holder: Option<&Key>, _session: Option<u64>) -> Option<Level> {
         None
     }
+
+    /// Called when a session has waited this long for its turn to be read or written.
+    fn note_wait(&self, _wait: Duration) {}
 
     /// Called when the front end sheds a call, which then never becomes a job.
     fn on_shed(&self, _family: CallFamily) {}
@@ -198,8 +202,9 @@ impl FrontEnd {
         ticket: Ticket,
     ) -> Result<(), Error> {
         let Some(level) = self.level(session) else { return Ok(()) };
-        let draw = ticket.draw.unwrap_or_else(|| rand::random_range(0..DRAWS));
-        let admitted = level.admit(Priority::of(family, ticket.stage), draw);
+        let (priority, own_draw) =
+            (Priority::of(family, ticket.stage), rand::random_range(0..DRAWS));
+        let admitted = level.admit_at_gateway(priority, ticket.draw, own_draw);
         admitted.inspect_err(|_| self.service.on_shed(family))
     }
 

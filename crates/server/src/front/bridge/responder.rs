@@ -5,6 +5,7 @@
 use std::sync::Arc;
 
 use meridian_api::has_effect;
+use meridian_flow::Account;
 use meridian_model::Key;
 use meridian_model::api::{Call, CallResponse, Code, Error};
 use meridian_model::shedding::Stage;
@@ -131,6 +132,12 @@ impl Responder {
             ResponseTarget::OneOfMany(writes, _) => writes.responder().connection(),
             _ => self.session(),
         }
+    }
+
+    /// Whose level the call was judged by.
+    pub(crate) fn account(&self) -> Account {
+        let holder = self.token.as_ref().map(|token| token.holder());
+        Account::of(holder, self.caller.as_ref().and_then(ResponseTarget::session))
     }
 
     /// The holder of the token that the call came with.

@@ -21,6 +21,7 @@ use foldhash::HashMap;
 use meridian_api::trust::{MaybeTlsStream, NonblockingStream};
 use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
 
+use crate::front::SheddingBoard;
 use crate::front::auth::ConnectionAuth;
 use crate::lock;
 
@@ -33,15 +34,12 @@ const QUANTUM: usize = 16 << 10;
 /// The same, before it has shown a good token. Most first requests fit.
 const UNAUTHENTICATED_QUANTUM: usize = 1 << 10;
 
-/// A reader is behind once it has waited this long for its turns without running out of input.
-pub(crate) const BEHIND_AFTER: Duration = Duration::from_millis(300);
-
 /// Tells apart the holders that have connections. `None` is for connections with no good token.
 pub(crate) type HolderId = Option<usize>;
 
 /// The queue of each holder that has read on a thread since that thread's other tasks last ran.
 #[derive(Default)]
-pub(crate) struct Pacer(Mutex<PacerState>);
+pub(crate) struct Pacer(Mutex<PacerState>, Arc<SheddingBoard>);
 
 #[derive(Default)]
 struct PacerState {
@@ -64,8 +62,8 @@ pub(crate) struct PacedReader {
     ticket: Option<u64>,
     /// The bytes read since it last waited.
     read: usize,
-    /// When it first had to wait, since it last ran out of input.
-    backlog_since: Option<Instant>,
+    /// When it took that ticket.
+    waiting_since: Option<Instant>,
 }
 
 /// A client's socket, whose reads are paced.
@@ -75,6 +73,10 @@ pub(crate) struct PacedSocket {
 }
 
 impl Pacer {
+    pub(crate) fn new(board: Arc<SheddingBoard>) -> Self {
+        Self(Mutex::default(), board)
+    }
+
     /// Starts a new slice each time that the thread's other tasks have run, until nobody waits.
     async fn renew_slices(self: Arc<Self>, key: (ThreadId, HolderId)) {
         loop {
@@ -93,7 +95,7 @@ impl Pacer {
 
 impl PacedReader {
     pub(crate) fn new(auth: Arc<ConnectionAuth>) -> Self {
-        Self { auth, ticket: None, read: 0, backlog_since: None }
+        Self { auth, ticket: None, read: 0, waiting_since: None }
     }
 
     /// Waits until it may read, and gives the most that one read may take.
@@ -112,10 +114,11 @@ impl PacedReader {
             None if has_time && self.read < quantum => {}
             Some(ticket) if has_time && !queue.waiting.contains_key(&ticket) => {
                 (self.ticket, self.read) = (None, 0);
+                pacer.1.note_unread(now - self.waiting_since.take().unwrap_or(now));
             }
             _ => {
                 *last_ticket += 1;
-                self.backlog_since.get_or_insert(now);
+                self.waiting_since.get_or_insert(now);
                 let ticket = *self.ticket.get_or_insert(*last_ticket);
                 queue.waiting.insert(ticket, context.waker().clone());
                 return Poll::Pending;
@@ -126,15 +129,6 @@ impl PacedReader {
 
     pub(crate) fn has_read(&mut self, bytes: usize) {
         self.read = self.read.saturating_add(bytes);
-    }
-
-    pub(crate) fn has_caught_up(&mut self) {
-        self.backlog_since = None;
-    }
-
-    /// Whether what it reads may have waited long to be read.
-    pub(crate) fn is_behind(&self) -> bool {
-        self.backlog_since.is_some_and(|since| since.elapsed() >= BEHIND_AFTER)
     }
 }
 
@@ -185,7 +179,6 @@ impl AsyncRead for PacedSocket {
             polled
         };
         if polled.is_pending() {
-            reader.has_caught_up();
             reader.auth.idle.has_no_input();
             return Poll::Pending;
         }

@@ -32,6 +32,7 @@ fn hosted_gateway(cluster: &Arc<Cluster>) -> HostedGateway {
         keyring: None,
         confirmed_in: None,
         clock: NodeClock::start(cluster, EAST),
+        shedding: Arc::default(),
     }
 }
 

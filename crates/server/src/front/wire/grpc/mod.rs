@@ -197,7 +197,6 @@ impl GrpcSession {
         {
             if waiting.requests.len() == 0 {
                 let Poll::Ready(message) = incoming.poll_next_unpin(context)? else {
-                    reader.has_caught_up();
                     break;
                 };
                 let Some(message) = message else {
@@ -213,15 +212,11 @@ impl GrpcSession {
                 waiting.requests = requests.into_iter();
                 reader.has_read(WAITING_BYTES + waiting.bytes);
             }
-            let refusal = session.shedding(reader.is_behind());
             while session.has_room()
                 && !outbox.is_overdrawn()
                 && let Some((tag, request)) = waiting.requests.next()
             {
-                match &refusal {
-                    Some(refusal) => session.refuse(tag, refusal.clone()),
-                    None => session.start(tag, &request, submit),
-                }
+                session.start(tag, &request, submit);
             }
             if waiting.requests.len() > 0 {
                 if waiting.bytes > FREE_BYTES && waiting.charge.is_none() {

@@ -3,34 +3,26 @@
 //! A gRPC call's own task serves its session. An upgraded connection is a row of the [`table`], which
 //! the gateway serves in its turn. Either is read only while the session has room and the client
 //! keeps taking what is sent.
-//!
-//! A call's timeout counts from when it is read. If the gateway read a flood more slowly than it
-//! came, it would serve only callers who had given up. So a session that is being refused for overload,
-//! and whose reader is behind, refuses its requests undecoded until it has caught up.
 
 pub(crate) mod outbox;
 pub(crate) mod table;
 pub(crate) mod upgrade;
 
 use std::sync::Arc;
-use std::time::{Duration, Instant};
 
 use meridian_api::proto::{self, SESSION_REQUESTS};
-use meridian_model::api::{CallRequest, Code, Error};
+use meridian_model::api::{CallRequest, Error};
 use meridian_model::shedding::{Level, Ticket};
 
 use crate::front::bridge::memory::ResponseCharge;
 use crate::front::bridge::responder::ResponseTarget;
 use crate::front::bridge::{ClientPing, FrontEnd, GatewayJob, Submit};
-use crate::front::wire::errors::{CallResult, overloaded};
+use crate::front::wire::errors::CallResult;
 use crate::front::wire::session::outbox::{AnswerQueue, SessionOutbox};
 use crate::front::wire::session::table::mailbox::RowAddress;
 
 /// Answers are gathered for one write until they have about this much.
 const MESSAGE_BYTES: usize = 64 << 10;
-/// A session counts as overloaded for this long after such a refusal, whose hint it repeats up to a limit.
-const OVERLOADED_FOR: Duration = Duration::from_secs(1);
-const LONGEST_HINT: Duration = Duration::from_secs(10);
 
 /// Where a session's answers go.
 #[derive(Clone)]
@@ -77,15 +69,13 @@ pub(crate) struct ServerSession {
     pinged: bool,
     /// Only a client that has ever sent a ping expects pongs.
     pub expects_pongs: bool,
-    /// When a call was last refused for overload, and its hint.
-    refused: Option<(Instant, Duration)>,
     address: SessionAddress,
 }
 
 impl ServerSession {
     pub(crate) fn new(front: Arc<FrontEnd>, address: SessionAddress) -> Self {
-        let (unanswered, pinged, expects_pongs, refused) = Default::default();
-        Self { front, address, unanswered, pinged, expects_pongs, refused }
+        let (unanswered, pinged, expects_pongs) = Default::default();
+        Self { front, address, unanswered, pinged, expects_pongs }
     }
 
     /// A full session should read on until it meets a request, so that pings get through.
@@ -95,16 +85,6 @@ impl ServerSession {
 
     pub(crate) fn is_idle(&self) -> bool {
         self.unanswered == 0 && !self.pinged
-    }
-
-    /// The answer to each request that is read now, if they are to be refused undecoded.
-    pub(crate) fn shedding(&self, is_behind: bool) -> Option<Error> {
-        let (at, hint) = self.refused?;
-        (is_behind && at.elapsed() < OVERLOADED_FOR).then(|| {
-            overloaded("requests come faster than the gateway can read them")
-                .for_lack_of("cores")
-                .retry_after(hint)
-        })
     }
 
     /// What goes with each answer that is sent now.
@@ -167,9 +147,6 @@ impl ServerSession {
             taken += response.weight;
             self.unanswered -= 1;
             charges.extend(response.charges.into_iter().flatten());
-            if let Err(Error { code: Code::Overloaded, retry_after, .. }) = &response.answer {
-                self.refused = retry_after.map(|hint| (Instant::now(), hint.min(LONGEST_HINT)));
-            }
             send(response.tag, response.answer, response.weight);
         }
         charges

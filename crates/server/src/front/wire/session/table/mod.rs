@@ -158,13 +158,15 @@ impl SessionTable {
             turns[direction as usize].serve_next(|id| {
                 served = id;
                 let Some(row) = rows.get_mut(&id) else { return (Duration::ZERO, None) };
+                let waited = row.queued_at[direction as usize].map(|since| now - since);
+                waited.filter(|it| *it > TIME_SLICE).inspect(|it| row.report_wait(*it));
                 match direction {
                     Direction::Receiving => row.receive(now, &mut input[..], submit),
                     Direction::Sending => row.send(output),
                 }
                 let has_more = row.wants(direction);
-                row.is_queued[direction as usize] = has_more;
                 let before = std::mem::replace(&mut now, Instant::now());
+                row.queued_at[direction as usize] = has_more.then_some(now);
                 (now - before, has_more.then_some(id))
             });
             change(rows, turns, served, |_| ());
@@ -187,8 +189,8 @@ fn change(
         return;
     }
     for direction in [Direction::Receiving, Direction::Sending] {
-        if !row.is_queued[direction as usize] && row.wants(direction) {
-            row.is_queued[direction as usize] = true;
+        if row.queued_at[direction as usize].is_none() && row.wants(direction) {
+            row.queued_at[direction as usize] = Some(Instant::now());
             turns[direction as usize].push(row.tenant, id);
         }
     }

@@ -20,7 +20,7 @@ use super::mailbox::{Delivery, RowAddress};
 use super::{Direction, READ_BYTES};
 use crate::front::bridge::Submit;
 use crate::front::bridge::memory::{MemoryCharge, ResponseCharge};
-use crate::front::net::pacing::{BEHIND_AFTER, HolderId};
+use crate::front::net::pacing::HolderId;
 use crate::front::wire::session::outbox::AnswerQueue;
 use crate::front::wire::session::upgrade::NewSession;
 use crate::front::wire::session::{ServerSession, SessionAddress};
@@ -33,8 +33,8 @@ const PONG_INTERVAL: Duration = Duration::from_millis(100);
 
 pub(super) struct Row {
     pub(super) tenant: HolderId,
-    /// Whether it is in the table's queue for each [`Direction`].
-    pub(super) is_queued: [bool; 2],
+    /// Since when it has been in the table's queue for each [`Direction`], if it is.
+    pub(super) queued_at: [Option<Instant>; 2],
     session: ServerSession,
     address: Arc<RowAddress>,
     stream: NonblockingStream,
@@ -49,8 +49,6 @@ pub(super) struct Row {
     decoding: Offloaded<Box<DecodedFrame>>,
     /// While the deframer holds part of a request: since when, or when the last pong was due.
     receiving_since: Option<Instant>,
-    /// When a read first left input behind, since the socket last ran out of it.
-    backlog_since: Option<Instant>,
     /// The client has closed its side.
     is_closed: bool,
 
@@ -108,7 +106,7 @@ impl Row {
         deframer.feed(&early_input, MESSAGE_BYTES, |_, _| false).map_err(io::Error::other)?;
         Ok(Self {
             tenant,
-            is_queued: [false; 2],
+            queued_at: [None; 2],
             answers: front.answer_queue(),
             session: ServerSession::new(front, SessionAddress::Row(Arc::clone(&address))),
             address,
@@ -119,13 +117,17 @@ impl Row {
             holds_requests: true,
             decoding: Offloaded::None,
             receiving_since: None,
-            backlog_since: None,
             is_closed: false,
             unsent: None,
             is_socket_full: false,
             encoding: Offloaded::None,
             _connection: connection,
         })
+    }
+
+    /// Tells the gateway, which sheds by it, how long this row has waited for a turn.
+    pub(super) fn report_wait(&self, wait: Duration) {
+        self.session.front.service.note_wait(wait);
     }
 
     pub(super) fn on_event(&mut self, event: &Event) {
@@ -175,9 +177,9 @@ impl Row {
         let received = if let Some(frame) = self.decoding.take_done() {
             self.session.start_decoded(frame.tag, frame.bytes, frame.request, submit);
             self.deframer = frame.deframer;
-            self.admit(now, &[], submit)
+            self.admit(&[], submit)
         } else if self.holds_requests {
-            self.admit(now, &[], submit)
+            self.admit(&[], submit)
         } else {
             self.read(now, space, submit)
         };
@@ -188,14 +190,12 @@ impl Row {
         match self.stream.read(space) {
             Ok(0) => self.is_closed = true,
             Ok(bytes) => {
-                self.admit(now, &space[..bytes], submit)?;
+                self.admit(&space[..bytes], submit)?;
                 self.show_progress(now, submit);
             }
             Err(error) if error.kind() == ErrorKind::WouldBlock => {}
             Err(error) => return Err(error),
         }
-        self.backlog_since =
-            self.backlog_since.or(Some(now)).filter(|_| self.stream.may_have_input());
         Ok(())
     }
 
@@ -213,16 +213,14 @@ impl Row {
     }
 
     /// A full session reads on until it meets a request, so that pings get through.
-    fn admit(&mut self, now: Instant, piece: &[u8], submit: Submit<'_>) -> io::Result<()> {
+    fn admit(&mut self, piece: &[u8], submit: Submit<'_>) -> io::Result<()> {
         let Self { session, deframer, answers, .. } = self;
-        let is_behind = self.backlog_since.is_some_and(|since| now - since >= BEHIND_AFTER);
-        let (refusal, mut large) = (session.shedding(is_behind), None);
+        let mut large = None;
         self.charge = None;
         let fed = deframer.feed(piece, MESSAGE_BYTES, |tag, body| {
             match tag {
                 PING => session.ping(submit),
                 _ if !session.has_room() || answers.is_overdrawn() => return false,
-                _ if let Some(refusal) = &refusal => session.refuse(tag, refusal.clone()),
                 _ if body.len() < OFFLOAD_BYTES => session.start(tag, body, submit),
                 _ => match session.check_level(body) {
                     Ok(ticket) => {

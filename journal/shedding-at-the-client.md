@@ -1,0 +1,61 @@
+# A gateway tells its clients what to shed
+
+**The problem.** At three times its capacity a cluster served about 70% of it, since refusing the excess took the gateways' cores. Only the Rust client held anything back, and it
+[learned from its own refusals](three-times-capacity.md), so 1,560 clients still caused 10,000 refusals a second. A transaction's read was an ordinary get, and most were refused before they were transactions.
+A prototype that sent one level to every client served 96%. With clients that ignored the level it served 67%, so the gain is in the listening, and not in a better controller.
+
+## What was built
+
+- **The level is three shares,** for writes, gets and transactions' first calls. One number would have fixed the curve between them in four libraries for good.
+- **The client sends its draw.** The prototype drew from a session's tags, which HTTP lacks and a gRPC client may choose freely. Without some shared draw, a call would be thinned twice.
+- **It is a field of each answer,** and no frame of its own, so both kinds of session have it and a released client skips it.
+- **[The controller](../crates/flow/src/shed/allowance.rs) sets a rate, and the shares follow from that.** A rate can be divided fairly among tokens, and it stops shedding in the round in which a burst ends.
+- **The queue** is a usual get's time while the gateway's thread is saturated, and the longest that a connection has waited for its turn. A queue for permits counts too, once it has begun to refuse.
+
+It replaces the Rust client's window, a session's refusal of undecoded requests, the light calls' grants of the cores, `class_by_class` and `renew_near_use`.
+
+## The controller's forms
+
+Simulated, on seed 1: nine nodes on one core, and transactions at three times a capacity of 2,700 a second. Each figure is the share that was served in the worst 3 s.
+A *deaf* caller ignores the level, does not mark its reads, and comes back when it is told to. Each row adds to the one above.
+
+| | listening | deaf | listening, 300 ms |
+|---|---|---|---|
+| before | | 72% | |
+| a PI controller on the rate's logarithm, as the prototype had on its shares | 35% | 0% | 32% |
+| the rate follows what is served; a deaf caller's wait grows as the cube of what is offered over what is kept | 86% | 53% | 38% |
+| a growing queue begins to shed early in a burst; the rate grows by up to 30% a round | 89% | 65% | 7% |
+| changes that use up their timeouts count as a queue; the rate returns to the best that was served | 82% | 65% | 16% |
+| the rate grows by 8% at most; the wait grows as the sixth power | 84% | 74% | 54% |
+| **as built:** a queue for permits counts only once it refuses | **81%** | **74%** | |
+
+With 300 ms the core can commit only about 2,160 a second. That is served from the burst's third second on, and a third and two thirds of it in the first two.
+Plain writes with 300 ms reach their capacity, of about 7,000 a second, in the fourth second.
+
+**Wrong guesses.**
+
+- *An integrator.* A burst leaves a second or two of work before it is noticed. The integrator wound down to nothing while that drained, and took 4 s to come back.
+- *That a gateway's lateness shows a flood of writes.* It stayed under 50 ms while every write timed out. Their queues are in the log.
+- *A deaf caller's wait of 250 ms.* Each came back twenty times. With the cube, many came back just before their deadlines, in a wave.
+- *Shedding for any wait for a permit.* When transactions began in a flood of writes, their own grant took a moment to grow, and three quarters of them were shed.
+- *Judging "shedding does not help" by successes alone.* A collapse of calls with short timeouts looks the same, and shedding was switched off in the middle of it.
+
+## What could not be deleted
+
+| without | what happened in the simulator |
+|---|---|
+| the light calls' grants of hubs, stripes and key-value stores, with their queue fed to the level instead | Slow stores served 34% of their capacity in the worst 3 s, and 9% beside a flood of writes. Over half of the transactions gave way to writes. This was tried on the third row's controller only. |
+| the limit on writes in flight | A bystander waited 2.4 to 3.0 s on the slow core, where 1 is allowed. |
+| that limit, unless the gateway is shedding; unless it is busy | 2.4 s; 1.8 s |
+
+The grants also bound commits, which are never shed, and they share a slow store fairly among regions. The limit in flight acts within one round trip, and no level can.
+So both stay, and the limit in flight can still be set off by a neighbour on a noisy machine. The bulk changes' target of 50 ms on a link was not looked at.
+**The code for overload grew by about 550 lines and nine constants.** The aim was to make it a third smaller.
+
+## Limits
+
+- A delay of under the target, which is 300 ms for usual timeouts, sheds nothing. A longer one that does not fall with the load is recognised only once the load has been halved.
+  That takes several seconds for a delay of 800 ms, and far longer for one that is just over the target.
+- Tokens are compared only within one gateway. If nodes share their cores, a flood at one gateway can shed a heavy caller at another.
+- Without tokens, all calls outside sessions have one level, so a flood of them sheds its bystanders among them too.
+- Priority comes before fairness. In a flood of transactions, all tokens' writes together keep a tenth of the allowance, or 300 a second at each gateway.
