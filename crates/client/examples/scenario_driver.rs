@@ -8,9 +8,9 @@ use std::time::{Duration, Instant};
 use meridian_api::json::{parse_value, value};
 use meridian_client::model::api::{Ack, At, Reply, WriteResult};
 use meridian_client::model::query::{EntityState, KeyFilter, Search};
-use meridian_client::model::{Field, Key, Selection, Value};
+use meridian_client::model::{AsOf, Field, Key, Selection, Value};
 use meridian_client::{
-    Attempt, Client, Config, Error, Event, PreparedRequest, Start, Update, remove, update,
+    Attempt, Client, Config, Error, Event, PlainUpdate, PreparedRequest, Start, remove, update,
     update_from, when,
 };
 use serde_json::{Value as Json, json};
@@ -88,6 +88,8 @@ async fn run(
             client.join_bookmark(&text(&order["bookmark"]).parse().map_err(Error::abort)?)?;
             Json::Null
         }
+        "marks" => marks(&client, text(&order["entity"])).await?,
+        "follow" => follow(&client, &order).await?,
         "snapshot" => snapshot(&client, &order).await?,
         "watch" => watch(&client, &order).await?,
         other => panic!("there is no order {other}"),
@@ -119,12 +121,50 @@ fn positions(results: &[WriteResult]) -> Json {
     json!(Vec::from_iter(results.iter().map(|it| it.as_ref().ok())))
 }
 
-fn many(order: &Json) -> impl Iterator<Item = Update> {
+fn many(order: &Json) -> impl Iterator<Item = PlainUpdate> {
     list(&order["writes"]).iter().map(plain)
 }
 
 fn count_values(entities: &[(Key, EntityState)]) -> Json {
     json!(entities.iter().map(|(_, entity)| entity.cells.len()).sum::<usize>())
+}
+
+fn cells(entity: &EntityState) -> Json {
+    let (mut values, mut marks) = (serde_json::Map::new(), serde_json::Map::new());
+    for (name, _, found, mark) in entity.cell_refs() {
+        values.extend(found.map(|it| (name.to_owned(), value(Some(it)))));
+        marks.extend(mark.map(|it| (name.to_owned(), json!(it))));
+    }
+    json!({"values": values, "marks": marks})
+}
+
+async fn marks(client: &Client, key: &str) -> Result<Json, Error> {
+    let (read, scanned) = (client.get(key).await?, client.scan_with_marks(key).all().await?);
+    let history = client.history(key).all().await?;
+    let history = Vec::from_iter(history.iter().map(|it| it.write.changes.precedence().fields()));
+    Ok(json!([cells(&read), cells(&scanned[0].1), history]))
+}
+
+async fn follow(client: &Client, order: &Json) -> Result<Json, Error> {
+    let filter = KeyFilter { entity: Some(text(&order["entity"]).into()), ..KeyFilter::default() };
+    let watch = client.watch(filter, Start::Snapshot);
+    let watch = if order["marks"] == true { watch.with_marks() } else { watch };
+    let mut watch = if order["values"] == true { watch.with_values() } else { watch };
+    let (mut state, mut states) = (EntityState::default(), Vec::new());
+    while states.len() < list(&order["writes"]).len() {
+        match watch.next().await? {
+            Event::Snapshot { mut entities, .. } => {
+                state = entities.remove(0).1;
+                client.write_many(many(order), Ack::Global).await?;
+            }
+            Event::Entry(entry) => {
+                state.apply(entry.position, &entry.writes[0]);
+                states.push(cells(entry.values.first().unwrap_or(&state)));
+            }
+            Event::Progress(_) => {}
+        }
+    }
+    Ok(json!(states))
 }
 
 async fn snapshot(client: &Client, order: &Json) -> Result<Json, Error> {
@@ -187,6 +227,10 @@ async fn steps(client: Client, attempt: &mut Attempt, steps: Json) -> Result<Vec
             "overtake" if seen.contains(&step[3]) => {}
             "overtake" => client.write(update(key).set(name, operand(&step[3]))).await.map(drop)?,
             "set" => attempt.write(update(key).set(name, operand(&step[3]))),
+            "set_as_of" => {
+                let mark = AsOf::number(step[4].as_u64().expect("a mark"))?;
+                attempt.write(update(key).set(name, operand(&step[3])).set_as_of(mark));
+            }
             "add" => attempt.write(update(key).add(name, operand(&step[3]))),
             "copy" => attempt.write(update(key).copy(name, Field::new(third, fourth))),
             "set_from" => attempt.write(update_from(key, name).set(third, operand(&step[4]))),
@@ -198,9 +242,17 @@ async fn steps(client: Client, attempt: &mut Attempt, steps: Json) -> Result<Vec
     Ok(seen)
 }
 
-fn plain(write: &Json) -> Update {
+fn plain(write: &Json) -> PlainUpdate {
     let values = write["set"].as_object().into_iter().flatten();
-    values.fold(update(text(&write["entity"])), |it, (name, json)| it.set(&**name, operand(json)))
+    let made = values.fold(update(text(&write["entity"])), |it, (name, json)| match json {
+        Json::Null => it.unset(&**name),
+        _ => it.set(&**name, operand(json)),
+    });
+    let as_of = meridian_api::as_of(write["as_of"].as_u64(), write["as_of_time"].as_str());
+    match as_of.expect("a mark") {
+        Some(as_of) => made.as_of(as_of),
+        None => made.into(),
+    }
 }
 
 fn operand(json: &Json) -> Value {

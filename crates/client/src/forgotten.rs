@@ -41,7 +41,7 @@ impl Client {
         while let Some(mut group) = groups.pop() {
             let whole = filter(&Vec::from_iter(&group));
             let (mut watch, mut through) =
-                (client.watch(whole.clone(), Start::After(after)), after);
+                (client.watch(whole.clone(), Start::After(after)).with_marks(), after);
             while through < last && found.values().any(Option::is_none) {
                 let event = match watch.next().await {
                     // The token may not read all that the keys share, so split them where they differ.
@@ -92,7 +92,7 @@ impl Client {
             let first = entities.iter().filter_map(|(_, state)| state.value(attribute));
             held.extend(first.map(Value::as_ref).filter_map(as_key));
             let (mut watch, mut through) =
-                (self.watch(filter(&[entity]), Start::After(after)), after);
+                (self.watch(filter(&[entity]), Start::After(after)).with_marks(), after);
             while through < last {
                 let event = watch.next().await?;
                 through = event.resume_after().unwrap_or(through);

@@ -41,7 +41,7 @@ pub struct Pages<T> {
 #[derive(Clone, Debug)]
 enum PagedQuery {
     Search(Search),
-    Scan(Key),
+    Scan { prefix: Key, marks: bool },
     History(Key),
 }
 
@@ -99,7 +99,17 @@ impl Client {
     /// Lists the entities whose keys start with `prefix`, in key order. One that is larger than a
     /// page comes in parts, as the last item of a page and the first of the next.
     pub fn scan(&self, prefix: impl Into<Key>) -> Pages<(Key, EntityState)> {
-        Pages::new(self, PagedQuery::Scan(prefix.into()), |reply| {
+        self.scan_pages(prefix.into(), false)
+    }
+
+    /// The same, but it also lists the removed attributes that have a
+    /// [mark](meridian_model::query::Cell::mark), and entities that have only those.
+    pub fn scan_with_marks(&self, prefix: impl Into<Key>) -> Pages<(Key, EntityState)> {
+        self.scan_pages(prefix.into(), true)
+    }
+
+    fn scan_pages(&self, prefix: Key, marks: bool) -> Pages<(Key, EntityState)> {
+        Pages::new(self, PagedQuery::Scan { prefix, marks }, |reply| {
             let Reply::Scan { position, entities, .. } = reply else { return None };
             Some(Page { position, items: entities, next: None, count: None })
         })
@@ -169,8 +179,12 @@ impl<T> Pages<T> {
                 search.count &= self.count.is_none();
                 (Call::Search { search, limit, page, at }, None)
             }
-            PagedQuery::Scan(prefix) => {
-                let (call, question) = ScanCursor::call(prefix, limit, page, at, &mut bookmark)?;
+            PagedQuery::Scan { prefix, marks: with_marks } => {
+                let (mut call, question) =
+                    ScanCursor::call(prefix, limit, page, at, &mut bookmark)?;
+                if let Call::Scan { marks, .. } = &mut call {
+                    *marks = with_marks;
+                }
                 (call, Some(question))
             }
             PagedQuery::History(entity) => (Call::History { entity, limit, page, at }, None),

@@ -74,7 +74,7 @@ pub(crate) async fn has_writes_after(cluster: &Cluster, after: Position) -> Resu
         if end <= after {
             return Ok(false);
         }
-        let path = format!("/v1/watch?after={after}");
+        let path = format!("/v1/watch?after={after}&marks=true");
         let (mut events, mut text) =
             (Download::begin(gateway, &path, None, PATIENCE).await?, Vec::new());
         loop {
