@@ -51,7 +51,7 @@ function view(kind, name, { tone, verdict, body }) {
 }
 
 function keyValue({ entity, at, state }) {
-  const values = Object.entries(state).map(([name, { value }]) => [name, value]);
+  const values = Object.entries(state).map(([name, { value, as_of }]) => [name, value, as_of]);
   return {
     tone: '',
     verdict: `at ${exactly(at)}`,
@@ -85,11 +85,12 @@ async function archive({ entity, at, state }) {
   const { items, isWhole } = await pages('v1/history', { entity, at }, 'changes');
   if (items.length === 0) return unasked('It has never been written.');
   const isImported = items[0].position === 1 && await wasImported(entity);
-  const rows = items.toReversed().map(({ position, time, origin, set, remove, forgotten }) =>
+  const rows = items.toReversed().map(({ position, time, origin, set, remove, forgotten, as_of, set_as_of }) =>
     h('li',
       h('button.link', { 'data-entity': entity, 'data-at': position, title: 'See it as it was then' },
         exactly(position)),
-      h('span', [position === 1 && isImported && 'imported', forgotten && 'history through here is past the retention', remove && 'removed'].filter(Boolean).join(', ')),
+      h('span', [position === 1 && isImported && 'imported', forgotten && 'history through here is past the retention', remove && 'removed',
+        as_of && `as of ${as_of}`, set_as_of && `set as of ${set_as_of}`].filter(Boolean).join(', ')),
       list(Object.entries(set ?? {})),
       time && h('time', { datetime: time, title: time }, `${shortly(time)}, from ${origin}`)));
   const older = rows.splice(SHOWN_CHANGES);
@@ -100,17 +101,29 @@ async function archive({ entity, at, state }) {
   if (!isWhole) return unasked(`Only its first ${counted(items.length, 'change')} were fetched`, changes);
 
   const replayed = new Map();
-  for (const { set, remove } of items) {
+  // A write with an `as_of` may have lost to one that is past the retention, unless a later one cleared its mark.
+  const known = new Set();
+  let knowsAll = !items[0].forgotten;
+  for (const { set, remove, as_of, set_as_of } of items) {
     if (remove) replayed.clear();
-    for (const [name, value] of Object.entries(set ?? {})) replayed.set(name, value);
+    knowsAll ||= remove;
+    for (const [name, value] of Object.entries(set ?? {})) {
+      if (!as_of) known.add(name);
+      if (!loses(as_of, replayed.get(name))) replayed.set(name, { value, as_of: as_of ?? set_as_of });
+    }
   }
   // The changes that set older values are past the retention.
   const forgotten = items[0].forgotten ? items[0].position : -1;
   const kept = Object.keys(state).filter((name) => state[name].version > forgotten);
   const names = new Set([...replayed.keys(), ...kept]);
-  const agrees = [...names].every((name) => holds(state, name, replayed.get(name) ?? null));
+  const isHidden = (name) => !knowsAll && !known.has(name) && replayed.has(name)
+    && (!Object.hasOwn(state, name) || loses(replayed.get(name).as_of, state[name]));
+  const agrees = [...names].every((name) => isHidden(name) || holds(state, name, replayed.get(name)?.value ?? null));
   return checked(agrees, h('p.note', `${counted(items.length, 'change')}, newest first`), changes);
 }
+
+/** Whether a write with this `as_of`, if it has one, leaves a cell as it is. */
+const loses = (asOf, cell) => asOf < cell?.as_of;
 
 /** A log with no import may have a write at position 1. Only what was imported has version 0. */
 async function wasImported(entity) {
@@ -121,11 +134,12 @@ async function wasImported(entity) {
 async function stream({ entity, state }) {
   const newest = Math.max(0, ...Object.values(state).map(({ version }) => version));
   if (newest === 0) return unasked('It has not been set since the log began.');
-  const event = await firstEntry({ entity, after: newest - 1 }, newest);
+  const event = await firstEntry({ entity, after: newest - 1, marks: true }, newest);
   if (!event) return checked(false, h('p.note', `There is no event at ${exactly(newest)}.`));
-  const set = event.writes.flatMap((write) => Object.entries(write.set ?? {}));
+  const set = event.writes.flatMap((write) => Object.entries(write.set ?? {}).map((pair) => [...pair, write.as_of]));
   // A later event may have removed some of them, which leaves no version to tell by.
-  const agrees = set.every(([name, value]) => !Object.hasOwn(state, name) || holds(state, name, value));
+  const agrees = set.every(([name, value, asOf]) =>
+    !Object.hasOwn(state, name) || loses(asOf, state[name]) || holds(state, name, value));
   return checked(agrees,
     h('p.note', `It was last set at ${exactly(newest)}${event.time ? `, ${shortly(event.time)}` : ''}, from ${event.origin}`),
     list(set));
@@ -155,8 +169,8 @@ const checked = (agrees, ...body) =>
   ({ tone: agrees ? 'good' : 'bad', verdict: agrees ? 'agrees' : 'differs', body });
 
 function list(pairs) {
-  return h('dl', pairs.map(([name, value]) => {
+  return h('dl', pairs.map(([name, value, mark]) => {
     const text = spelled(value);
-    return [h('dt', name), h('dd', { title: text }, text)];
+    return [h('dt', name), h('dd', { title: text }, text, mark && h('span.note', ` as of ${mark}`))];
   }));
 }

@@ -141,6 +141,23 @@ def test_an_entity_is_shown_exactly_by_all_four_stores_now_and_as_it_was(busy, p
     expect(page.locator("[data-view=archive] .pill")).to_have_text("differs")
 
 
+def test_the_stores_agree_on_an_entity_whose_last_write_lost(tmp_path, page):
+    with Cluster.alone(tmp_path) as node, node.client() as client:
+        client.write(update("s/1").set(status="delivered").as_of(200))
+        last = client.write(update("s/1").set(status="in transit").as_of(100))
+        visit(page, node.url())
+        look_up(page, "s/1", last)
+        expect(page.locator(".view .pill")).to_have_text([f"at {last:,}", *["agrees"] * 3])
+        expect(page.locator("[data-view=kv] dd")).to_have_text("delivered as of 200")
+        expect(page.locator("[data-view=stream] dd")).to_have_text("in transit as of 100")
+
+        changes = [{"position": last, "set": {"status": "in transit"}, "as_of": 100}]
+        wrong = {"changes": changes, "next_page": None}
+        page.route("**/v1/history", lambda route: route.fulfill(json=wrong))
+        look_up(page, "s/1", last)
+        expect(page.locator("[data-view=archive] .pill")).to_have_text("differs")
+
+
 def test_an_entity_is_shown_at_a_time_and_as_it_was_imported(busy, page):
     client, key = busy.client("west"), "shipment/2"
     settled(client, lambda: client.write(update(key).set(seen="in the console")))

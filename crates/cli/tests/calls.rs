@@ -261,3 +261,24 @@ async fn quotes_around_a_key_mean_the_same_in_every_command() {
         assert_eq!(shell.run(&format!(r#"{command} "k/1""#), 0).await, bare);
     }
 }
+
+#[tokio::test]
+async fn a_late_write_loses_and_only_a_watch_that_asks_goes_past_it() {
+    let shell = Shell::open().await;
+    shell.run("write s/1 status=delivered note=null --as-of 200", 0).await;
+    shell.run("write s/1 status=late --as-of 1970-01-01T00:00:00.0001Z", 0).await;
+    shell.run("transact --set s/1.kg=3 --set-as-of 7", 0).await;
+    shell.run("write s/1 status=x --as-of 0", 2).await;
+    let held = format!("\"delivered\"  (version {}, as of 200)", shell.cluster.nth(2));
+    let read = shell.run("read s/1", 0).await;
+    assert!(read.contains(&held) && !read.contains("note"), "{read}");
+    let scanned = shell.json("scan s/ --marks", 0).await;
+    assert_eq!(scanned["entities"]["s/1"]["note"]["as_of"], 200);
+    let history = shell.run("history s/1", 0).await;
+    assert!(history.contains("\"late\" (as of 100)") && history.contains("kg=3 (set as of 7)"));
+
+    let watch = format!("watch --after {} --count 1", shell.cluster.nth(1));
+    shell.run(&watch, 1).await;
+    assert_eq!(shell.json(&format!("{watch} --marks"), 0).await["writes"][0]["as_of"], 100);
+    assert!(shell.run(&format!("{watch} --values"), 0).await.contains(&held));
+}

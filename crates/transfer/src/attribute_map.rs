@@ -12,6 +12,8 @@ use meridian_model::{Name, Value, ValueRef};
 use parquet::file::metadata::{FileMetaData, KeyValue};
 
 pub(crate) const KEY_COLUMN: &str = "entity";
+/// Each of its cells is a JSON object, with the mark of each of the entity's attributes that has one.
+pub(crate) const MARKS_COLUMN: &str = "meridian:marks";
 const METADATA_KEY: &str = "meridian.attributes";
 
 #[derive(Default)]

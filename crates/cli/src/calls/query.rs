@@ -177,6 +177,9 @@ pub(crate) struct ScanArgs {
     /// How their keys start [default: every entity]
     #[arg(value_parser = syntax::key)]
     prefix: Option<Key>,
+    /// Also list the removed attributes that have a mark
+    #[arg(long)]
+    marks: bool,
     #[command(flatten)]
     paging: PagingArgs,
     #[command(flatten)]
@@ -193,8 +196,11 @@ impl ScanArgs {
         let (mut page, mut all) = (self.paging.page.map(PageToken), Vec::new());
         loop {
             let mut bookmark = client.bookmark();
-            let (call, question) =
+            let (mut call, question) =
                 ScanCursor::call(prefix.clone(), self.paging.limit, page, at, &mut bookmark)?;
+            if let Call::Scan { marks, .. } = &mut call {
+                *marks = self.marks;
+            }
             let mut prepared = client.prepare(call).with_bookmark(bookmark);
             let mut response = client.send(&mut prepared).await?;
             page = ScanCursor::token_after(Some(question), &response).filter(|_| self.paging.all);

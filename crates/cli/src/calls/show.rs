@@ -5,8 +5,8 @@ use meridian_model::api::{CallResponse, CopyDigest, PageToken, Reply};
 use meridian_model::query::Digest;
 use meridian_model::query::{Change, ChangeEvent, EntityState};
 use meridian_model::{
-    Cluster, Conflict, Date, Decline, Key, Outcome, Position, ScanCursor, ScanQuestion, Value,
-    Write,
+    Cluster, Conflict, Date, Decline, Key, Outcome, Position, Precedence, ScanCursor, ScanQuestion,
+    Value, Write,
 };
 
 pub(super) fn response(
@@ -80,13 +80,14 @@ fn value(value: Option<&Value>) -> String {
 }
 
 fn entity((key, state): &(Key, EntityState)) -> Vec<String> {
-    let present = state.cells.iter().filter(|cell| cell.value.is_some());
+    let present = state.cells.iter().filter(|cell| cell.value.is_some() || cell.mark.is_some());
     let Some(width) = present.clone().map(|cell| cell.attribute.chars().count()).max() else {
         return vec![format!("{key}  (absent)")];
     };
     let cells = present.map(|cell| {
         let held = value(cell.value.as_ref());
-        format!("  {:width$}  {held}  (version {})", cell.attribute.as_str(), cell.version)
+        let mark = cell.mark.map_or(String::new(), |mark| format!(", as of {mark}"));
+        format!("  {:width$}  {held}  (version {}{mark})", cell.attribute.as_str(), cell.version)
     });
     [key.to_string()].into_iter().chain(cells).collect()
 }
@@ -94,7 +95,12 @@ fn entity((key, state): &(Key, EntityState)) -> Vec<String> {
 fn write(write: &Write) -> String {
     let changes = write.changes.iter().map(|(name, new)| format!("{name}={}", json::value(new)));
     let removal = write.removed.then(|| "(removed)".to_owned());
-    removal.into_iter().chain(changes).collect::<Vec<_>>().join(" ")
+    let mark = match write.changes.precedence() {
+        Precedence::Unmarked => None,
+        Precedence::Yields(mark) => Some(format!("(as of {mark})")),
+        Precedence::Overrides(mark) => Some(format!("(set as of {mark})")),
+    };
+    removal.into_iter().chain(changes).chain(mark).collect::<Vec<_>>().join(" ")
 }
 
 /// The columns that lead a change or an event.
@@ -106,7 +112,13 @@ fn merged(at: Position, time: Option<Date>, origin: &str) -> String {
 fn entry(entry: &ChangeEvent, cluster: &Cluster) -> Vec<String> {
     let merged = merged(entry.position, entry.time, cluster.region_name(entry.origin));
     let line = |one: &Write| format!("{merged} {}  {}", one.entity, write(one));
-    entry.writes.iter().map(line).collect()
+    let mut lines = Vec::new();
+    for (nth, one) in entry.writes.iter().enumerate() {
+        lines.push(line(one));
+        let state = entry.values.get(nth).map(|state| (one.entity.clone(), state.clone()));
+        lines.extend(state.iter().flat_map(entity).map(|line| format!("{:17}{line}", "")));
+    }
+    lines
 }
 
 fn end_of_page(count: usize, position: Position, next: Option<&PageToken>) -> String {

@@ -8,8 +8,8 @@ use meridian_api::json;
 use meridian_model::api::IdempotencyKey;
 use meridian_model::query::Filter;
 use meridian_model::{
-    Condition, Edit, Field, Key, Name, Position, Read, RequestId, SearchRead, Selection, Test,
-    Value, WriteIntent, WriteTarget,
+    AsOf, Condition, Edit, Field, Key, Name, Position, Read, RequestId, SearchRead, Selection,
+    Test, Value, WriteIntent, WriteTarget,
 };
 
 type Parsed<T> = Result<T, String>;
@@ -293,6 +293,11 @@ pub(super) fn search(text: &str) -> Parsed<SearchRead> {
 /// An entity's key, or the start of one.
 pub(crate) fn key(text: &str) -> Parsed<Key> {
     Ok(unquoted(text)?.as_str().into())
+}
+
+/// A whole number, or a time in RFC 3339.
+pub(super) fn as_of(text: &str) -> Parsed<AsOf> {
+    meridian_transfer::import::parse_as_of(text)
 }
 
 fn seen_at(text: &str) -> Option<(&str, Position)> {

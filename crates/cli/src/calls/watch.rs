@@ -30,6 +30,12 @@ pub(crate) struct WatchArgs {
     /// First list the matching entities, then follow from there
     #[arg(long, conflicts_with = "after")]
     snapshot: bool,
+    /// Show each entity's new state with each write; without this or --marks, a write with an as_of ends the watch
+    #[arg(long)]
+    values: bool,
+    /// Show writes with an as_of, though they may have lost; a snapshot then has removed attributes' marks
+    #[arg(long)]
+    marks: bool,
     /// Also show how far the log has come when nothing matches
     #[arg(long)]
     progress: bool,
@@ -53,7 +59,9 @@ impl WatchArgs {
         // A watch waits out any outage, which is no help to someone whose cluster is not running.
         cli.client.ready().await?;
         let filter = KeyFilter { entity: self.entity, prefix, buckets };
-        let (scan, mut watch) = (ScanQuestion::of(&filter), cli.client.watch(filter, start));
+        let (scan, watch) = (ScanQuestion::of(&filter), cli.client.watch(filter, start));
+        let watch = if self.marks { watch.with_marks() } else { watch };
+        let mut watch = if self.values { watch.with_values() } else { watch };
         let mut entries = 0;
         while Some(entries) != self.count {
             let reply = match watch.next().await? {

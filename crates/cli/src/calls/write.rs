@@ -8,7 +8,9 @@ use clap::{ArgMatches, Args, Command, FromArgMatches};
 use meridian_api::json::Endpoint;
 use meridian_client::{Client, Error};
 use meridian_model::api::{self, Ack, Call, CallResponse};
-use meridian_model::{Condition, Key, Name, Read, SearchRead, Transaction, Value, WriteIntent};
+use meridian_model::{
+    AsOf, Changes, Condition, Key, Name, Read, SearchRead, Transaction, Value, WriteIntent,
+};
 
 use super::repeats::{IdArgs, Origin};
 use super::{ConnectionArgs, syntax};
@@ -22,6 +24,9 @@ pub(crate) struct WriteArgs {
     /// A value is read as JSON if it can be, and otherwise as a string; null removes the attribute
     #[arg(required = true, value_name = "ATTRIBUTE=VALUE", value_parser = syntax::change)]
     changes: Vec<(Name, Option<Value>)>,
+    /// Change only the attributes that have no later mark; a write without this always wins, and clears the mark
+    #[arg(long, value_name = "NUMBER|TIME", value_parser = syntax::as_of)]
+    as_of: Option<AsOf>,
     /// A regional ack works in a cut-off region, but is lost if that is destroyed before it rejoins
     #[arg(long, default_value = "global", value_parser = ["global", "regional"])]
     ack: String,
@@ -36,7 +41,7 @@ impl WriteArgs {
         let ack = if self.ack == "regional" { Ack::Regional } else { Ack::Global };
         let changes =
             self.changes.iter().map(|(name, new)| (name, new.as_ref().map(Value::as_ref)));
-        let changes = changes.collect();
+        let changes = changes.collect::<Changes>().with_as_of(self.as_of);
         Call::Write { idempotency_key: self.id.key(), entity: self.entity, changes, ack }
     }
 }
@@ -93,6 +98,9 @@ struct TransactionParts {
     /// Remove a whole entity
     #[arg(long, value_name = "ENTITY", value_parser = syntax::remove)]
     remove: Vec<WriteIntent>,
+    /// Leave this mark on every attribute that it writes, so that no write with an earlier --as-of replaces them
+    #[arg(long, value_name = "NUMBER|TIME", value_parser = syntax::as_of)]
+    set_as_of: Option<AsOf>,
 }
 
 /// The parser gives each flag's values by themselves, and their order among the others apart.
@@ -100,7 +108,7 @@ struct PartsInOrder(Transaction);
 
 impl FromArgMatches for PartsInOrder {
     fn from_arg_matches(matches: &ArgMatches) -> Result<Self, clap::Error> {
-        let TransactionParts { read, search, hit, conditions, set, add, copy, remove } =
+        let TransactionParts { read, search, hit, conditions, set, add, copy, remove, set_as_of } =
             TransactionParts::from_arg_matches(matches)?;
         let searches = with_hits(search, hit, matches)?;
         let flags = [("set", set), ("add", add), ("copy", copy)].into_iter();
@@ -113,7 +121,8 @@ impl FromArgMatches for PartsInOrder {
         if names.len() < edits.len() {
             edits.sort_by_key(|(index, _)| *index);
         }
-        let writes = remove.into_iter().chain(edits.into_iter().map(|(_, write)| write)).collect();
+        let edits = edits.into_iter().map(|(_, write)| WriteIntent { set_as_of, ..write });
+        let writes = remove.into_iter().chain(edits).collect();
         Ok(Self(Transaction { reads: read, searches, conditions, writes, ..Default::default() }))
     }
 

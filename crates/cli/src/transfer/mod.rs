@@ -33,6 +33,9 @@ pub(crate) struct ImportArgs {
     /// The column that has each entity's key; every other becomes an attribute
     #[arg(long, value_name = "COLUMN")]
     key: String,
+    /// The column that has each row's time or version; a row then replaces nothing newer
+    #[arg(long, value_name = "COLUMN")]
+    as_of: Option<String>,
     /// Put this before each key
     #[arg(long, value_name = "TEXT", value_parser = syntax::key)]
     prefix: Option<Key>,
@@ -79,6 +82,9 @@ pub(crate) struct ExportArgs {
     /// Only the entities whose keys start with this
     #[arg(long, value_name = "TEXT", value_parser = syntax::key)]
     prefix: Option<Key>,
+    /// Keep the marks of writes with an as_of, in a column that import understands
+    #[arg(long)]
+    marks: bool,
     #[command(flatten)]
     connection: ConnectionArgs,
 }
@@ -117,6 +123,7 @@ pub(crate) fn import(context: &GlobalArgs, args: ImportArgs) -> Result<Exit> {
         decimal,
         header_line,
         quotes,
+        as_of: args.as_of,
     };
     let folder = args.progress_dir.or_else(state_folder);
     let folder = folder.context("there is no home folder; pass --progress-dir")?;
@@ -162,7 +169,8 @@ pub(crate) fn export(context: &GlobalArgs, args: ExportArgs) -> Result<Exit> {
         return Ok(context.usage_error("--to takes a folder on this machine, and not a URL"));
     }
     let at = args.at.map_or(At::Latest, |position| At::Exactly(Position(position)));
-    let options = ExportOptions { folder: args.to, prefix: args.prefix.unwrap_or_default(), at };
+    let prefix = args.prefix.unwrap_or_default();
+    let options = ExportOptions { folder: args.to, prefix, at, marks: args.marks };
     let (cluster, progress) = (context.load_cluster()?, Arc::new(TransferProgress::new()));
     let exported = runtime()?.block_on(async {
         let (client, _) = args.connection.client(&cluster, CALL_TIMEOUT, false)?;

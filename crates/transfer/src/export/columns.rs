@@ -13,7 +13,7 @@ use itertools::Itertools;
 use meridian_model::{Name, ValueRef};
 
 use crate::Observer;
-use crate::attribute_map::KEY_COLUMN;
+use crate::attribute_map::{KEY_COLUMN, MARKS_COLUMN};
 
 /// Parquet's writers and readers take memory for every column of every row group.
 const MOST_ATTRIBUTES: usize = 10_000;
@@ -79,6 +79,7 @@ pub(super) struct Census {
     attributes: IndexMap<Name, SeenTypes, RandomState>,
     pub entities: u64,
     pub values: u64,
+    pub marks: u64,
 }
 
 impl Census {
@@ -90,9 +91,16 @@ impl Census {
         Ok(())
     }
 
+    /// Notes that some row has marks to keep.
+    pub(super) fn add_marks_column(&mut self) -> Result<()> {
+        self.seen(MARKS_COLUMN)?.types.insert(ValueType::String);
+        Ok(())
+    }
+
     pub(super) fn merge(&mut self, other: Self) -> Result<()> {
         self.entities += other.entities;
         self.values += other.values;
+        self.marks += other.marks;
         for (attribute, SeenTypes { types, has_long_integer }) in other.attributes {
             let seen = self.seen(&attribute)?;
             seen.types.extend(types);

@@ -8,6 +8,7 @@ mod columns;
 mod spool;
 mod table;
 
+use std::collections::BTreeMap;
 use std::fs::{self, Permissions};
 use std::os::unix::fs::PermissionsExt;
 use std::path::{Path, PathBuf};
@@ -18,12 +19,13 @@ use futures_util::{StreamExt, stream};
 use meridian_client::{Client, Event, Start};
 use meridian_model::api::{At, Call, Reply};
 use meridian_model::query::KeyFilter;
-use meridian_model::{Cluster, Key, Position, StoreKind};
+use meridian_model::{Cluster, Key, Position, StoreKind, ValueRef};
 use meridian_storage::volume::{OutputVolume, Volume};
 
 use self::columns::Census;
 use self::spool::{Spool, SpoolWriter};
 use self::table::TableWriter;
+use crate::attribute_map::MARKS_COLUMN;
 use crate::{Observer, checksum};
 
 const FILE_NAME: &str = "entities.parquet";
@@ -35,6 +37,8 @@ pub struct ExportOptions {
     /// Only the entities whose keys start with this.
     pub prefix: Key,
     pub at: At,
+    /// Whether to keep the marks, those of removed attributes among them.
+    pub marks: bool,
 }
 
 pub struct Exported {
@@ -47,7 +51,7 @@ pub struct Exported {
 pub async fn export(
     client: &Client,
     cluster: &Cluster,
-    ExportOptions { folder, prefix, at }: ExportOptions,
+    ExportOptions { folder, prefix, at, marks }: ExportOptions,
     observer: Arc<dyn Observer>,
 ) -> Result<Exported> {
     let file = folder.join(FILE_NAME);
@@ -63,7 +67,8 @@ pub async fn export(
     let scans = cluster.shards(StoreKind::Kv).map(|shard| {
         let buckets = cluster.shard_buckets(StoreKind::Kv, shard);
         let pages = client.watch(KeyFilter { buckets, ..filter.clone() }, Start::Snapshot);
-        tokio::spawn(scan(pages.snapshot_at(position), folder.clone(), observer.clone()))
+        let pages = if marks { pages.with_marks() } else { pages };
+        tokio::spawn(scan(pages.snapshot_at(position), marks, folder.clone(), observer.clone()))
     });
     let mut scans = stream::iter(scans).buffered(SCANS);
     let (mut census, mut spools) = (Census::default(), Vec::new());
@@ -73,6 +78,10 @@ pub async fn export(
         spools.push(spool);
     }
 
+    if !marks && census.marks > 0 {
+        let lost = census.marks;
+        observer.note(&format!("{lost} values have marks, which only --marks would keep"));
+    }
     observer.begin("writing", Some(census.entities));
     write(&file, &census, spools, position, &*observer)
         .with_context(|| format!("cannot write {}", file.display()))?;
@@ -81,24 +90,37 @@ pub async fn export(
 
 async fn scan(
     mut pages: meridian_client::Watch,
+    keeps_marks: bool,
     folder: PathBuf,
     observer: Arc<dyn Observer>,
 ) -> Result<(Census, Spool)> {
     let unwritable = || format!("cannot write in {}", folder.display());
     let (mut census, mut spool) =
         (Census::default(), SpoolWriter::new(&folder).with_context(unwritable)?);
+    // Of the entity that is being read, which may come in parts.
+    let mut marks = BTreeMap::new();
     loop {
         let Event::Snapshot { entities, more, partial, .. } = pages.next().await? else {
             unreachable!("a watch gives its whole snapshot first")
         };
         let whole = entities.len().saturating_sub(partial.into());
         for (nth, (key, state)) in entities.iter().enumerate() {
-            let values = state.cell_refs().filter_map(|(name, _, value, _)| Some((name, value?)));
-            let values =
-                values.map(|(name, value)| Ok((name, census.add(name, value).map(|()| value)?)));
-            spool
-                .push(&(key, values.collect::<Result<_>>()?, nth < whole))
-                .with_context(unwritable)?;
+            let (mut values, is_last, marks_cell) = (Vec::new(), nth < whole, &mut String::new());
+            for (name, _, value, mark) in state.cell_refs() {
+                ensure!(name != MARKS_COLUMN, "{key} has an attribute {name:?}; rename it");
+                if let Some(value) = value {
+                    census.add(name, value)?;
+                    values.push((name, value));
+                }
+                census.marks += u64::from(mark.is_some());
+                marks.extend(mark.filter(|_| keeps_marks).map(|mark| (name.to_owned(), mark)));
+            }
+            if is_last && !marks.is_empty() {
+                census.add_marks_column()?;
+                *marks_cell = serde_json::to_string(&std::mem::take(&mut marks))?;
+                values.push((MARKS_COLUMN, ValueRef::String(marks_cell)));
+            }
+            spool.push(&(key, values, is_last)).with_context(unwritable)?;
         }
         census.entities += whole as u64;
         observer.advance(whole as u64);

@@ -8,11 +8,13 @@ use std::sync::Arc;
 
 use anyhow::{Result, anyhow};
 use foldhash::HashSet;
+use itertools::Itertools;
 use meridian_model::api::{Ack, PlainWrite};
 use meridian_model::{Attributes, Bucket, Changes, Key, ValueRef, limits};
 use tokio::sync::mpsc;
 
 use super::source::{Row, RowResult};
+use super::{ImportOptions, marks};
 use crate::Observer;
 
 /// Each has one call in flight. Together they fill a round trip between regions, and no more than
@@ -35,6 +37,8 @@ pub(super) struct WriteSize {
     bytes: usize,
     /// It sets a `transactional` attribute.
     pub needs_transaction: bool,
+    /// It must lose to newer writes, which no transaction does.
+    must_yield: bool,
 }
 
 impl WriteSize {
@@ -43,6 +47,7 @@ impl WriteSize {
             names: self.names + other.names,
             bytes: self.bytes + other.bytes,
             needs_transaction: self.needs_transaction || other.needs_transaction,
+            must_yield: self.must_yield || other.must_yield,
         }
     }
 }
@@ -90,8 +95,18 @@ impl Batcher {
         Self { attributes, partitions, call_writes, observer }
     }
 
-    /// A row's writes, all valid: one, unless the row is more than a write may carry.
-    pub(super) fn writes_of(&self, Row { entity, changes }: Row) -> RowResult<Vec<SizedWrite>> {
+    /// A row's writes, all valid: one, unless it has several marks or is more than a write may carry.
+    pub(super) fn writes_of(
+        &self,
+        row: Row,
+        options: &ImportOptions,
+    ) -> RowResult<Vec<SizedWrite>> {
+        let parts = marks::split(row, options, &self.attributes)?;
+        parts.into_iter().map(|part| self.writes_of_part(part)).flatten_ok().collect()
+    }
+
+    fn writes_of_part(&self, Row { entity, changes }: Row) -> RowResult<Vec<SizedWrite>> {
+        let as_of = changes.as_of();
         let empty = WriteSize { bytes: entity.len(), ..WriteSize::default() };
         let fits =
             |it: WriteSize| it.names <= limits::ATTRIBUTES && it.bytes <= limits::REQUEST_BYTES;
@@ -99,14 +114,17 @@ impl Batcher {
         for (name, value) in changes.iter() {
             let bytes = name.len() + value.map_or(0, ValueRef::size);
             let needs_transaction = self.attributes.is_transactional(name);
-            let one = WriteSize { names: 1, bytes, needs_transaction };
+            let must_yield = as_of.is_some() && !needs_transaction;
+            let one = WriteSize { names: 1, bytes, needs_transaction, must_yield };
             let open = sizes.pop_if(|last| fits(last.plus(one)));
             sizes.push(open.unwrap_or(empty).plus(one));
         }
         let (is_whole, mut rest) = (sizes.len() == 1, changes.iter());
         let write = |size: WriteSize| {
-            let changes: Changes =
-                if is_whole { changes.clone() } else { rest.by_ref().take(size.names).collect() };
+            let changes = match is_whole {
+                true => changes.clone(),
+                false => Changes::from_iter(rest.by_ref().take(size.names)).with_as_of(as_of),
+            };
             let write = PlainWrite { idempotency_key: None, entity: entity.clone(), changes };
             // With no attribute listed as transactional, since those will go in a transaction.
             let checked = write.clone().into_call(Ack::Global).validate(&Attributes::default());
@@ -147,11 +165,11 @@ impl Batcher {
 
 impl Batch {
     fn has_room_for(&self, entity: &Key, write: WriteSize, call_writes: usize) -> bool {
-        let WriteSize { names, bytes, needs_transaction } = self.size.plus(write);
+        let WriteSize { names, bytes, needs_transaction, must_yield } = self.size.plus(write);
         let most = if needs_transaction { TRANSACTION_WRITES } else { call_writes };
         // A transaction is one change to each entity, so of two rows its history would have one.
         let repeats = || self.entities.len() < self.writes.len() || self.entities.contains(entity);
-        !(needs_transaction && repeats())
+        !(needs_transaction && (must_yield || repeats()))
             && self.writes.len() < most
             && names <= limits::PARTS
             && bytes <= limits::REQUEST_BYTES

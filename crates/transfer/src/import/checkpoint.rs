@@ -83,7 +83,9 @@ impl Checkpoint {
         now: &Bookmark,
     ) -> Result<Self> {
         let options = ImportOptions { files: Vec::new(), ..options.clone() };
-        let hash = codec::fingerprint(&format!("{:?}", (options, versions)));
+        // An import with no `as_of` keeps the name that 0.3.0 gave its progress.
+        let described = format!("{:?}", (options, versions)).replace(", as_of: None", "");
+        let hash = codec::fingerprint(&described);
         let stem = format!("import-{hash:016x}-");
         let path = resume.folder.join(format!("{stem}{}.json", now.cluster.0));
         let lock = fs::create_dir_all(&resume.folder)

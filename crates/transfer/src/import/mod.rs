@@ -10,6 +10,7 @@ mod checkpoint;
 mod csv;
 mod folders;
 mod json_lines;
+mod marks;
 mod parquet;
 mod sender;
 mod source;
@@ -35,6 +36,7 @@ use xxhash_rust::xxh3::xxh3_64;
 
 use self::batches::Batcher;
 use self::checkpoint::Checkpoint;
+pub use self::marks::parse_as_of;
 use self::sender::Sender;
 use self::source::Source;
 pub use self::types::DecimalMark;
@@ -64,6 +66,8 @@ pub struct ImportOptions {
     pub header_line: Option<u64>,
     /// Whether a quote at the start of a CSV cell encloses it. By default it does, unless in doubt.
     pub quotes: Option<bool>,
+    /// The column that has each row's `as_of`. It is not an attribute.
+    pub as_of: Option<String>,
 }
 
 /// Where an import keeps its progress.
@@ -182,7 +186,7 @@ fn read(
                     seen.insert(hash);
                 }
             }
-            match row.and_then(|row| batcher.writes_of(row)) {
+            match row.and_then(|row| batcher.writes_of(row, options)) {
                 Ok(writes) if writes.is_empty() => counts.empty_rows += 1,
                 Ok(writes) => {
                     counts.rows += 1;

@@ -182,7 +182,7 @@ fn transaction(writes: &[PlainWrite]) -> Call {
             target: WriteTarget::Key(entity.clone()),
             remove: false,
             edits: edits.collect(),
-            set_as_of: None,
+            set_as_of: changes.as_of(),
         }
     });
     let transaction = Transaction { writes: intents.collect(), ..Transaction::default() };

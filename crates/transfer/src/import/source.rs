@@ -74,6 +74,15 @@ pub(super) fn survey(
     if let Some(name) = options.ignored.iter().find(|name| !columns.contains(*name)) {
         bail!("no file has a column {name:?} for --ignore; there are {}", listed(&columns));
     }
+    if let Some(name) = &options.as_of {
+        let there = listed(&columns);
+        ensure!(
+            columns.contains(name),
+            "no file has a column {name:?} for --as-of; there are {there}"
+        );
+        let is_free = matches!(options.use_of(name), ColumnUse::Attribute(_));
+        ensure!(is_free, "column {name:?} is for --as-of, so it cannot be the key or be ignored");
+    }
     survey.check_options_apply(&sources)?;
     let types = survey.settle_types()?;
     for Source { format, shared, .. } in &mut sources {
@@ -123,7 +132,8 @@ impl Survey<'_> {
                 (FileFormat::Csv(file), names)
             }
             "jsonl" | "ndjson" | "json" => {
-                let sought = options.ignored.iter().chain(in_folders.iter().map(|it| &it.0));
+                let named = options.ignored.iter().chain(&options.as_of);
+                let sought = named.chain(in_folders.iter().map(|it| &it.0));
                 (FileFormat::JsonLines, json_lines::survey(path, sought.collect(), self)?)
             }
             "parquet" => {

@@ -1,0 +1,68 @@
+"""`import --as-of`, and the marks of an export."""
+
+from collections.abc import Iterator
+from pathlib import Path
+from typing import Any
+
+import pytest
+from meridian import update
+
+from harness import Cluster
+from test_transfer import failure
+from test_transfer import own_folders as own_folders
+
+
+@pytest.fixture
+def node(tmp_path: Path) -> Iterator[Cluster]:
+    with Cluster.alone(tmp_path / "node") as node:
+        yield node
+
+
+def scanned(node: Cluster, prefix: str) -> dict[str, Any]:
+    """Each entity's values and marks, by the rest of its key."""
+    [page] = node.client().scan(prefix, marks=True, latest=True)
+    return {it.removeprefix(prefix): (page.values[it], page.marks.get(it, {})) for it in page.items}
+
+
+def test_an_imported_row_replaces_nothing_newer(node: Cluster) -> None:
+    node.client().write(update("s/2").set(status="delivered").as_of(3_000_000))
+    Path("scans.csv").write_text(
+        "id,at,status,truck\n"
+        "1,1970-01-01T00:00:02Z,delivered,\n"
+        "1,1970-01-01T00:00:01Z,in transit,\n"
+        "2,2999999,in transit,\n"
+        "2,,no time,\n"
+        "2,1970-01-01T00:00:09,no zone,\n"
+        "2,5,needs a transaction,t1\n"
+    )
+    arguments = "import", "scans.csv", "--key=id", "--prefix=s/"
+    assert "for --as-of" in failure(node, *arguments, "--as-of=when")
+    complaints = failure(node, *arguments, "--as-of=at")
+    assert [line for line in range(9) if f"scans.csv:{line}:" in complaints] == [5, 6, 7]
+    assert scanned(node, "s/") == {
+        "1": ({"status": "delivered"}, {"status": 2_000_000}),
+        "2": ({"status": "delivered"}, {"status": 3_000_000}),
+    }
+
+
+def test_an_export_with_marks_imports_to_the_same_marks(node: Cluster) -> None:
+    client = node.client()
+    client.write(update("s/1").set(status="loaded", note=None).as_of(5))
+    client.write(update("s/1").set(gate=4).as_of(2**53 - 1))
+    client.write(update("s/1").set(kg=1.5))
+    client.write_if([], [update("s/1").set(truck="t1").set_as_of(7)])
+    client.write(update("s/2").unset("status").as_of(9))
+    client.write(update("s/3").set(kg=2))
+    expected = scanned(node, "s/")
+    assert expected["2"] == ({}, {"status": 9})
+
+    node.run("export", "--to=marked", "--prefix=s/", "--marks")
+    client.write(update("copy/s/1").set(status="delivered").as_of(6))
+    node.run("import", "marked/entities.parquet", "--key=entity", "--prefix=copy/")
+    values, marks = expected["1"]
+    newer = values | {"status": "delivered"}, marks | {"status": 6}
+    assert scanned(node, "copy/s/") == expected | {"1": newer}
+
+    node.run("export", "--to=bare", "--prefix=s/")
+    node.run("import", "bare/entities.parquet", "--key=entity", "--prefix=bare/")
+    assert scanned(node, "bare/s/") == {"1": (values, {}), "3": expected["3"]}
