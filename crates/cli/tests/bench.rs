@@ -75,6 +75,13 @@ fn regional_acks_in_other_regions_are_checked_even_with_no_subscribers() {
     assert_fully_checked(&report);
 }
 
+#[test]
+fn late_scans_and_the_backlog_of_a_cut_off_region_replace_nothing_newer() {
+    let workload = include_str!("../../../testing/workloads/late-scans.toml");
+    let workload = workload.replace("at_s = 10", "at_s = 1").replace("for_s = 25", "for_s = 2");
+    assert_fully_checked(&pass(&workload, &["--scale", "0.1"]));
+}
+
 /// The report of a run whose dispatchers fail over, while west has this fault for all three seconds.
 fn failing_over(fault: &str) -> Value {
     let keys = "[transactions]\nfail_over = true\ndeadline_ms = 20_000";

@@ -122,6 +122,8 @@ pub(crate) struct Observations {
     pub overtaken: BTreeMap<Field, (Position, Option<Value>)>,
     /// A write in doubt could be among those.
     pub is_in_doubt: bool,
+    /// One of those has an `as_of`, so a rejection cannot give its values.
+    pub may_have_lost: bool,
     pub needed: BTreeMap<Field, KnownValue>,
     /// The conflicts, by index, that could describe a write in doubt.
     pub excused: Vec<usize>,
@@ -132,6 +134,7 @@ impl Observations {
         self.entities += other.entities;
         self.overtaken.extend(other.overtaken);
         self.is_in_doubt |= other.is_in_doubt;
+        self.may_have_lost |= other.may_have_lost;
         self.needed.extend(other.needed);
         self.excused.extend(other.excused);
     }

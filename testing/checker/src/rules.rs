@@ -9,12 +9,17 @@ use std::cmp::Ordering;
 use std::collections::{BTreeMap, BTreeSet};
 
 use meridian_model::{
-    Condition, Decline, Edit, Field, Key, KeyScope, Name, Test, Transaction, Value, ValueRef,
-    Write, WriteIntent, WriteTarget, codec, limits,
+    Changes, Condition, Decline, Edit, Field, Key, KeyScope, Mark, Name, Precedence, Test,
+    Transaction, Value, ValueRef, Write, WriteIntent, WriteTarget, codec, limits,
 };
 
 /// A field's value, and whether no write in doubt could have changed it.
 pub(crate) type KnownValue = (Option<Value>, bool);
+
+/// Whether a write leaves an attribute that has this mark as it is.
+pub(crate) fn loses(write: Precedence, mark: Option<Mark>) -> bool {
+    matches!((write, mark), (Precedence::Yields(own), Some(mark)) if own.get() < mark.get())
+}
 
 /// Every field whose value may bear on the transaction.
 pub(crate) fn needs(transaction: &Transaction) -> BTreeSet<Field> {
@@ -204,8 +209,12 @@ impl<'a> StateBefore<'a> {
         let resolved: Vec<_> = resolved.collect::<Result<_, _>>()?;
         // Going backwards, the first write to an attribute wins, and a removal ends the search.
         let mut entities = BTreeMap::<Key, (bool, BTreeMap<&Name, Option<Value>>)>::new();
+        let mut marks = BTreeMap::new();
         for (intent, resolved) in writes.iter().zip(resolved).rev() {
             let Some((key, values)) = resolved else { continue };
+            if let Some(as_of) = intent.set_as_of {
+                marks.entry(key.clone()).or_insert(as_of.mark);
+            }
             let (removed, changes) = entities.entry(key).or_default();
             if !*removed {
                 *removed = intent.remove;
@@ -215,8 +224,10 @@ impl<'a> StateBefore<'a> {
             }
         }
         let writes = entities.into_iter().map(|(entity, (removed, changes))| {
+            let mark = marks.get(&entity).copied().filter(|_| !changes.is_empty());
             let changes = changes.iter().map(|(name, it)| (name, it.as_ref().map(Value::as_ref)));
-            Write { entity, removed, changes: changes.collect() }
+            let changes = Changes::from_iter(changes).with_precedence(Precedence::overriding(mark));
+            Write { entity, removed, changes }
         });
         Ok(writes.collect())
     }

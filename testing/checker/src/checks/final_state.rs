@@ -2,12 +2,14 @@
 //! catches a system that is wrong in a way that agrees with itself.
 //!
 //! An attribute must end with the value of some write that was not plainly overwritten, meaning
-//! that no acked write to it was sent after that one's ack.
+//! that no acked write to it was sent after that one's ack, and could not lose to it. If all of its
+//! writes have an `as_of`, it must end with one that is as new as every acked one.
 
 use foldhash::HashMap;
 use meridian_model::query::EntityState;
 use meridian_model::{
-    Instant, Key, Position, Region, Selection, Transaction, Value, ValueRef, WriteTarget,
+    Instant, Key, Position, Precedence, Region, Selection, Transaction, Value, ValueRef,
+    WriteTarget,
 };
 
 use super::scans::Scans;
@@ -20,6 +22,7 @@ use crate::rebuild::request::{LogicalRequest, RequestFate};
 use crate::rebuild::timeline::{Timeline, WHOLE, WrittenValue};
 use crate::rebuild::transactions::{RebuiltTransactions, transaction_of};
 use crate::record::{FrameKind, FrameOffset, RecordedHistory, StateRef};
+use crate::rules;
 use crate::setup::Partition;
 
 pub(crate) struct FinalStateCheck<'a> {
@@ -45,6 +48,8 @@ struct RequestTiming {
     sent: Instant,
     acked: Option<Instant>,
     regional: bool,
+    /// For a transaction, it has the greatest mark that it could leave.
+    precedence: Precedence,
 }
 
 impl RequestTiming {
@@ -116,13 +121,16 @@ impl<'a> FinalStateCheck<'a> {
         if views.is_empty() {
             return;
         }
-        let unpack =
-            |it: &LogicalRequest| (transaction_of(&self.record.frame(it.first)), self.timing(it));
+        let unpack = |it: &LogicalRequest| {
+            let transaction = transaction_of(&self.record.frame(it.first));
+            let mark = transaction.writes.iter().filter_map(|it| Some(it.set_as_of?.mark)).max();
+            (transaction, self.timing(it, Precedence::overriding(mark)))
+        };
         let transactions: Vec<(Transaction, RequestTiming)> = requests.iter().map(unpack).collect();
         let mut claims = HashMap::<&str, Vec<AttributeWrite<'_>>>::default();
         let mut claim = |name, left, timing| claims.entry(name).or_default().push((left, timing));
         for plain in writes.iter().filter(|plain| plain.request.fate != RequestFate::Refused) {
-            let timing = self.timing(&plain.request);
+            let timing = self.timing(&plain.request, plain.written.precedence());
             for (name, value) in plain.written.changes() {
                 claim(name, WrittenValue::Value(value), timing);
             }
@@ -165,7 +173,7 @@ impl<'a> FinalStateCheck<'a> {
             .collect()
     }
 
-    fn timing(&self, request: &LogicalRequest) -> RequestTiming {
+    fn timing(&self, request: &LogicalRequest, precedence: Precedence) -> RequestTiming {
         let first = self.record.frame(request.first);
         let ack = request.answer.map(|answer| self.record.frame(answer));
         RequestTiming {
@@ -175,6 +183,7 @@ impl<'a> FinalStateCheck<'a> {
             sent: first.head.sent,
             acked: ack.filter(|ack| !may_be_lost(ack, self.setup)).map(|ack| ack.head.answered),
             regional: first.head.kind == FrameKind::RegionalWrite,
+            precedence,
         }
     }
 
@@ -187,7 +196,10 @@ impl<'a> FinalStateCheck<'a> {
     ) -> Option<FrameOffset> {
         // Only the last acked write from each clock and region can overwrite the most.
         let mut last: Vec<RequestTiming> = Vec::new();
-        for &(_, timing) in claims.clone().filter(|claim| claim.1.acked.is_some()) {
+        let acked = claims.clone().map(|claim| claim.1).filter(|it| it.acked.is_some());
+        let (yielding, overriding): (Vec<_>, Vec<_>) =
+            acked.clone().partition(|it| it.precedence.may_lose());
+        for timing in overriding {
             match last.iter_mut().find(|it| (it.clock, it.region) == (timing.clock, timing.region))
             {
                 Some(known) if known.sent < timing.sent => *known = timing,
@@ -195,13 +207,26 @@ impl<'a> FinalStateCheck<'a> {
                 None => last.push(timing),
             }
         }
+        let unnamed = [name, WHOLE].into_iter().filter_map(|name| self.anywhere.unplaced(name));
+        let only_rises =
+            unnamed.clone().next().is_none() && claims.clone().all(|it| it.1.precedence.may_lose());
+        let newest = yielding.iter().filter(|_| only_rises).max_by_key(|it| it.precedence.mark());
+        let is_overwritten = |source: &RequestTiming| {
+            let mark = source.precedence.mark();
+            newest.is_some_and(|it| rules::loses(source.precedence, it.precedence.mark()))
+                || last.iter().any(|it| source.precedes(it))
+                || yielding
+                    .iter()
+                    .any(|it| source.precedes(it) && !rules::loses(it.precedence, mark))
+        };
         let mut sources = claims.filter(|claim| {
             [WrittenValue::Anything, WrittenValue::Value(value)].contains(&claim.0)
         });
-        let stands = sources.any(|(_, timing)| !last.iter().any(|it| timing.precedes(it)));
-        let mut unnamed = [name, WHOLE].into_iter().filter_map(|name| self.anywhere.unplaced(name));
-        let explained = stands || unnamed.any(|unplaced| unplaced.admits(value));
-        last.iter().max_by_key(|timing| timing.sent).filter(|_| !explained).map(|it| it.offset)
+        let stands = sources.any(|(_, timing)| !is_overwritten(timing));
+        if stands || unnamed.clone().any(|unplaced| unplaced.admits(value)) {
+            return None;
+        }
+        newest.copied().or_else(|| acked.max_by_key(|timing| timing.sent)).map(|it| it.offset)
     }
 }
 

@@ -64,6 +64,7 @@ impl ObservationSource<'_> {
                 if version > read.position {
                     let value = entity.cell(name, self.last).1.map(|value| value.to_owned());
                     observations.overtaken.insert(Field::new(entity.key, name), (version, value));
+                    observations.may_have_lost |= entity.matters_after(name, self.last) < version;
                 }
                 let mut unplaced = entity.unplaced_in(name, version.max(read.position), self.last);
                 observations.is_in_doubt |= unplaced.next().is_some();

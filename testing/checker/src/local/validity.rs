@@ -69,7 +69,9 @@ impl Validity<'_> {
             Call::Write { idempotency_key, entity, changes, .. } => {
                 let guarded = &self.setup.attributes.transactional;
                 let values = changes.iter().filter_map(|(_, value)| value);
+                // The record has no dates, so any time may have been too far ahead.
                 id(idempotency_key.as_ref())
+                    && changes.as_of().is_none_or(|as_of| !as_of.is_time)
                     && key(entity)
                     && edited(changes.iter().map(|(name, _)| name), 1)
                     && changes.iter().all(|(name, _)| !guarded.contains(name))
@@ -134,6 +136,9 @@ impl Validity<'_> {
             && counts_its_writes_in_order(transaction)
             && tests.iter().all(|(_, test)| can_be_tested(test))
             && writes.iter().all(can_be_written)
+            && writes
+                .iter()
+                .all(|it| it.set_as_of.is_none_or(|as_of| !as_of.is_time && !it.edits.is_empty()))
     }
 }
 

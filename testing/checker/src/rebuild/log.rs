@@ -9,6 +9,7 @@ use foldhash::HashMap;
 use meridian_model::{Changes, Field, Key, Position, Transaction, ValueRef, WriteTarget};
 
 use super::coverage::Coverage;
+use super::marks::Standing;
 use super::timeline::{PlacedWrite, Timeline, UnplacedWrites, WHOLE};
 use crate::Setup;
 use crate::imported::ImportedEntities;
@@ -131,15 +132,30 @@ impl<'e> EntityHistory<'e> {
     /// The attribute's version and value in `S(at)`.
     pub(crate) fn cell(&self, name: &str, at: Position) -> (Position, Option<ValueRef<'_>>) {
         let version = self.version(name, at);
-        let value = match self.change(version) {
+        (version, self.left_by(name, self.standing(name, version).winner, at))
+    }
+
+    /// What stands just after one of the attribute's versions.
+    pub(crate) fn standing(&self, name: &str, version: Position) -> Standing {
+        let standing = self.timeline.and_then(|timeline| timeline.standing(name, version));
+        standing.unwrap_or(Standing::unmarked(version))
+    }
+
+    /// The value that the write at `version` asked for, or else the import's if `at` has that.
+    pub(crate) fn left_by(
+        &self,
+        name: &str,
+        version: Position,
+        at: Position,
+    ) -> Option<ValueRef<'_>> {
+        match self.change(version) {
             Some(change) => {
                 let written: WriteRef<'_> = self.log.record.read(change.write);
                 written.changes().find(|(changed, _)| *changed == name).and_then(|(_, it)| it)
             }
             None if at == Position::ZERO => None,
             None => self.imported().and_then(|imported| imported.get(name)?),
-        };
-        (version, value)
+        }
     }
 
     fn timelines(&self) -> impl Iterator<Item = &'e Timeline> + use<'e> {
@@ -167,6 +183,12 @@ impl<'e> EntityHistory<'e> {
     /// Whether [`EntityHistory::cell`] is right, wherever the writes in doubt lie.
     pub(crate) fn is_sure(&self, name: &str, at: Position) -> bool {
         self.unplaced_writes(name).next().is_none()
-            || self.unplaced_in(name, self.version(name, at), at).next().is_none()
+            || self.unplaced_in(name, self.matters_after(name, at), at).next().is_none()
+    }
+
+    /// Only writes after this can bear on the attribute in `S(at)`. One that has no known position
+    /// may have a mark that hides later writes, or may clear one and let them win.
+    pub(crate) fn matters_after(&self, name: &str, at: Position) -> Position {
+        self.standing(name, self.version(name, at)).since
     }
 }

@@ -3,6 +3,7 @@
 pub(crate) mod coverage;
 pub(crate) mod frame_index;
 pub(crate) mod log;
+pub(crate) mod marks;
 pub(crate) mod pages;
 pub(crate) mod placing;
 pub(crate) mod request;

@@ -271,8 +271,9 @@ impl<'r> Placer<'r> {
             RequestFate::At(position) => position,
             RequestFate::Open => {
                 let after = self.record.frame(first).head.sent_after();
+                let may_lose = plain.written.precedence().may_lose();
                 for (name, value) in plain.written.changes() {
-                    timeline.add_unplaced(name, WrittenValue::Value(value), after);
+                    timeline.add_unplaced(name, WrittenValue::Value(value), may_lose, after);
                 }
                 let unseen_through = self.coverage.reach(plain.written.entity, after);
                 if plain.maybe_seen { after.next() } else { unseen_through.next() }

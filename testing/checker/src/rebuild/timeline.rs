@@ -4,6 +4,7 @@
 use foldhash::HashSet;
 use meridian_model::{Edit, Name, Position, ValueRef, WriteIntent, codec};
 
+use super::marks::{Standing, Standings};
 use crate::record::{FrameOffset, WriteRef};
 
 /// Removing a whole entity is kept as a write to this attribute, which no client can name.
@@ -40,6 +41,9 @@ impl WrittenValue<'_> {
 /// Writes to one attribute that may lie anywhere after a position, or nowhere.
 pub(crate) struct UnplacedWrites {
     pub after: Position,
+    /// Whether any has an `as_of`, and whether any has none.
+    pub may_lose: bool,
+    pub may_override: bool,
     /// The encoded values that they would leave; `None` if that could be anything.
     values: Option<HashSet<Box<[u8]>>>,
 }
@@ -58,6 +62,7 @@ impl UnplacedWrites {
 struct AttributeTimeline {
     name: Name,
     versions: Vec<Position>,
+    standings: Standings,
     unplaced: Option<Box<UnplacedWrites>>,
 }
 
@@ -74,7 +79,10 @@ impl Timeline {
         changes.sort_unstable_by_key(|(change, _)| (change.position, change.by));
         self.changes.reserve_exact(changes.len());
         changes.into_iter().for_each(|(change, written)| self.insert(change, written));
-        self.attributes.iter_mut().for_each(|attribute| attribute.versions.shrink_to_fit());
+        for attribute in &mut self.attributes {
+            attribute.versions.shrink_to_fit();
+            attribute.standings.shrink_to_fit();
+        }
         self.attributes.shrink_to_fit();
     }
 
@@ -83,19 +91,47 @@ impl Timeline {
         let position = change.position;
         let Some(index) = place(&self.changes, position, |change| change.position) else { return };
         self.changes.insert(index, change);
-        for name in written.changes().map(|(name, _)| name).chain(written.removed.then_some(WHOLE))
-        {
-            let versions = &mut self.attribute_mut(name).versions;
+        if written.removed {
+            let removals = &mut self.attribute_mut(WHOLE).versions;
+            removals.insert(removals.partition_point(|at| *at < position), position);
+        }
+        for (name, _) in written.changes() {
+            let AttributeTimeline { versions, standings, .. } = self.attribute_mut(name);
             if let Some(index) = place(versions, position, |version| *version) {
+                standings.insert(versions, index, written.precedence());
                 versions.insert(index, position);
+            }
+        }
+        if self.attributes.iter().any(|it| it.standings.get(0).is_some()) {
+            let removals = self.versions(WHOLE).to_vec();
+            for AttributeTimeline { versions, standings, .. } in &mut self.attributes {
+                standings.resolve(versions, &removals, position);
             }
         }
     }
 
-    pub(crate) fn add_unplaced(&mut self, name: &str, left: WrittenValue<'_>, after: Position) {
-        let fresh = || Box::new(UnplacedWrites { after, values: Some(HashSet::default()) });
+    /// What stands after the write or removal at `version`, if that was a write to an attribute
+    /// that has ever had a mark.
+    pub(crate) fn standing(&self, name: &str, version: Position) -> Option<Standing> {
+        let attribute = self.attribute(name).filter(|it| it.standings.get(0).is_some())?;
+        attribute.standings.get(attribute.versions.binary_search(&version).ok()?)
+    }
+
+    pub(crate) fn add_unplaced(
+        &mut self,
+        name: &str,
+        left: WrittenValue<'_>,
+        may_lose: bool,
+        after: Position,
+    ) {
+        let fresh = || {
+            let values = Some(HashSet::default());
+            Box::new(UnplacedWrites { after, may_lose: false, may_override: false, values })
+        };
         let unplaced = self.attribute_mut(name).unplaced.get_or_insert_with(fresh);
         unplaced.after = unplaced.after.min(after);
+        unplaced.may_lose |= may_lose;
+        unplaced.may_override |= !may_lose;
         match (left, &mut unplaced.values) {
             (WrittenValue::Value(value), Some(values)) => {
                 values.insert((*codec::encode(&value)).into());
@@ -105,7 +141,8 @@ impl Timeline {
     }
 
     pub(crate) fn add_intent(&mut self, intent: &WriteIntent, after: Position) {
-        WrittenValue::by(intent).for_each(|(name, left)| self.add_unplaced(name, left, after));
+        WrittenValue::by(intent)
+            .for_each(|(name, left)| self.add_unplaced(name, left, false, after));
     }
 
     fn attribute(&self, name: &str) -> Option<&AttributeTimeline> {
@@ -115,8 +152,8 @@ impl Timeline {
     fn attribute_mut(&mut self, name: &str) -> &mut AttributeTimeline {
         let known = self.attributes.iter().position(|attribute| attribute.name == name);
         let index = known.unwrap_or_else(|| {
-            let (name, versions) = (name.into(), Vec::new());
-            self.attributes.push(AttributeTimeline { name, versions, unplaced: None });
+            let (name, versions, standings) = (name.into(), Vec::new(), Standings::default());
+            self.attributes.push(AttributeTimeline { name, versions, standings, unplaced: None });
             self.attributes.len() - 1
         });
         &mut self.attributes[index]

@@ -155,7 +155,7 @@ impl VerdictCheck<'_> {
     }
 
     fn check_rejection(&self, conflicts: &[Conflict], omitted: bool, sure: bool) {
-        let Observations { overtaken, excused, .. } = self.observations;
+        let Observations { overtaken, excused, may_have_lost, .. } = self.observations;
         if overtaken.is_empty() && sure {
             return self.fail(NeedlessRejection, || "nothing it read was written".into());
         }
@@ -173,7 +173,7 @@ impl VerdictCheck<'_> {
         }
         let values = listed.iter().filter_map(|field| overtaken.get(field)?.1.as_ref());
         let values: usize = values.map(Value::size).sum();
-        if omitted && sure && values <= limits::REMEMBERED_VALUES_BYTES {
+        if omitted && sure && !may_have_lost && values <= limits::REMEMBERED_VALUES_BYTES {
             self.fail(WrongConflict, || format!("it omits only {values} bytes of values"));
         }
         // A list stops at the first conflict that takes it past either of its limits.

@@ -25,6 +25,8 @@ struct RandomRun {
     world: CheckerWorld,
     rng: Pcg64Mcg,
     observer: Observer,
+    /// Whether most writes have an `as_of` or a `set_as_of`.
+    has_marks: bool,
     /// Requests with ids, which may be sent again.
     resendable: Vec<Op>,
     /// Sends that the network holds back.
@@ -32,9 +34,13 @@ struct RandomRun {
 }
 
 pub(crate) fn run(seed: u64, observer: Observer) -> CheckerWorld {
+    run_with(seed, observer, false)
+}
+
+fn run_with(seed: u64, observer: Observer, has_marks: bool) -> CheckerWorld {
     let rng = Pcg64Mcg::seed_from_u64(seed);
     let (world, resendable, delayed) = (CheckerWorld::new(), Vec::new(), Vec::new());
-    let mut run = RandomRun { world, rng, observer, resendable, delayed };
+    let mut run = RandomRun { world, rng, observer, has_marks, resendable, delayed };
     run.world.exclusive.clear();
     (0..250).for_each(|_| run.step());
     run.world.system.lag = 0;
@@ -51,6 +57,9 @@ impl RandomRun {
     }
 
     fn key(&mut self) -> Key {
+        if self.has_marks {
+            return format!("shipment/{}", self.rng.random_range(0..3)).into();
+        }
         let kind = self.pick(&["shipment", "shipment", "container", "slot"]);
         format!("{kind}/{}", self.rng.random_range(0..7)).into()
     }
@@ -74,6 +83,11 @@ impl RandomRun {
             0 | 1 => self.pick(&[0, 1, 2, i64::MAX]).into(),
             _ => self.pick(&["new", "held", "Frozen-fish", "café fish", "shipment/1"]).into(),
         }
+    }
+
+    fn as_of(&mut self, share: f64) -> Option<AsOf> {
+        let has_one = self.has_marks && self.rng.random_bool(share);
+        has_one.then(|| AsOf::number(self.rng.random_range(1..9)).unwrap())
     }
 
     fn past(&mut self) -> Position {
@@ -129,7 +143,7 @@ impl RandomRun {
             target,
             remove: self.rng.random_bool(0.1),
             edits: vec![(self.name(), edit)],
-            set_as_of: None,
+            set_as_of: self.as_of(0.5),
         }
     }
 
@@ -139,7 +153,8 @@ impl RandomRun {
         if self.rng.random() {
             let values = [Some(self.value()), Some(self.value()), None];
             let (name, value) = (self.name(), self.pick(&values));
-            let changes = [(name, value.as_ref().map(Value::as_ref))].into_iter().collect();
+            let changes = Changes::from_iter([(name, value.as_ref().map(Value::as_ref))])
+                .with_as_of(self.as_of(0.9));
             let ack = self.pick(&[Ack::Global, Ack::Regional]);
             return Call::Write { idempotency_key, entity: self.key(), changes, ack };
         }
@@ -276,6 +291,18 @@ fn with_one_whole_subscriber_every_answer_is_checked() {
         let report = run(seed, Observer::Fully).report();
         assert!(report.breaches.is_empty(), "seed {seed}: {report}");
         assert_eq!(report.unchecked, CheckCounts::default(), "seed {seed}");
+    }
+}
+
+#[test]
+fn valid_records_with_marks_pass_and_are_checked_whole_with_a_subscriber() {
+    for seed in 0..300 {
+        let observer = [Observer::Nobody, Observer::Partly, Observer::Fully][seed as usize % 3];
+        let world = run_with(seed, observer, true);
+        let (report, split) = (world.report(), world.report_on(1, 2 + seed as u16 % 9));
+        assert!(report.breaches.is_empty(), "seed {seed}: {report}");
+        assert!(split.breaches.is_empty(), "seed {seed}: {split}");
+        assert!(observer != Observer::Fully || report.unchecked.total() == 0, "seed {seed}");
     }
 }
 

@@ -7,7 +7,7 @@ use std::time::{Duration, Instant};
 use anyhow::{Context, Result};
 use meridian_api::watch::{PULL_WAIT, Start, WatchCursor, jittered};
 use meridian_freight::EntityKind;
-use meridian_model::api::{Code, Error, Reply};
+use meridian_model::api::{Code, Error, Reply, WatchOptions};
 use meridian_model::query::KeyFilter;
 use meridian_model::{Bucket, Buckets, Position};
 use tokio::task::JoinSet;
@@ -68,6 +68,7 @@ impl Subscribers {
             let subscriber = Subscriber {
                 caller: factory.connect("subscriber", number as u32, nth % regions).await?,
                 filter,
+                options: WatchOptions { marks: plan.workload.updates.as_of, values: false },
                 stats: Arc::clone(stats),
                 end: Arc::clone(&end),
             };
@@ -90,14 +91,20 @@ impl Subscribers {
 struct Subscriber {
     caller: RecordingClient,
     filter: KeyFilter,
+    /// The checker applies the rule for marks to what it is given.
+    options: WatchOptions,
     stats: Arc<SharedStats>,
     end: Arc<OnceLock<(Position, Instant)>>,
 }
 
 impl Subscriber {
+    fn cursor_after(&self, position: Position) -> WatchCursor {
+        WatchCursor::new(self.filter.clone(), Start::After(position)).with_options(self.options)
+    }
+
     /// Makes the calls that the client's watch makes, so that each can go into the record.
     async fn follow(self, after: Position) -> Result<()> {
-        let mut cursor = WatchCursor::new(self.filter.clone(), Start::After(after));
+        let mut cursor = self.cursor_after(after);
         let mut advanced = Instant::now();
         loop {
             let (asked, before) = (Instant::now(), cursor.through());
@@ -121,7 +128,7 @@ impl Subscriber {
                 Err(error) if error.code.is_refusal() => sleep(RETRY_WAIT).await,
                 Err(Error { code: Code::TooOld, kept: Some((oldest, _)), .. }) => {
                     self.stats.note_error("subscriber fell out of the stream");
-                    cursor = WatchCursor::new(self.filter.clone(), Start::After(oldest));
+                    cursor = self.cursor_after(oldest);
                 }
                 Err(error) => return Err(error).context("a subscriber could not go on"),
             }

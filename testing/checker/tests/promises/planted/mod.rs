@@ -17,6 +17,7 @@ macro_rules! part {
     }};
 }
 
+mod marks;
 mod reads;
 
 /// Writes at positions 2, 3 and 4, and a transaction at 5 that puts container 0 in slot 3.

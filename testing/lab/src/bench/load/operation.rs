@@ -7,7 +7,7 @@ use meridian_client::PreparedRequest;
 use meridian_freight::{EntityKind, FreightEntity, Zipfian};
 use meridian_model::api::{Ack, At, Call, Code, PlainWrite, Reply};
 use meridian_model::shedding::Stage;
-use meridian_model::{Position, Selection, durations, limits};
+use meridian_model::{AsOf, Position, Selection, durations, limits};
 use rand::{RngExt, SeedableRng};
 use rand_pcg::Pcg64Mcg;
 use tokio::time::{sleep, sleep_until};
@@ -282,9 +282,18 @@ impl RunningOperation {
         let (least, most) = updates.attributes_per_write;
         let count = self.rng.random_range(least..=most).min(freight.plain_attributes(entity.kind));
         let changes = freight.update(entity.kind, count, &mut self.rng);
+        let changes = changes.with_as_of(updates.as_of.then(|| self.draw_scan_time()));
         self.work.attributes_offered += count as u64;
         let write = PlainWrite { idempotency_key: None, entity: entity.key(), changes };
         (write, (entity, count as u64))
+    }
+
+    /// In microseconds since the earliest that a scan can have been made, so all machines agree.
+    fn draw_scan_time(&mut self) -> AsOf {
+        let UpdatesSpec { late_share, late_by_s, .. } = self.context.plan.workload.updates;
+        let lateness = if self.rng.random_bool(late_share) { self.rng.random() } else { 0.0 };
+        let time = self.arrival.due + durations::seconds(late_by_s * (1.0 - lateness));
+        AsOf::number(time.as_micros() as u64 + 1).expect("no workload lasts for centuries")
     }
 
     fn note_ack(&mut self, (entity, attributes): (FreightEntity, u64), position: Option<Position>) {

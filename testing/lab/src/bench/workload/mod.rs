@@ -66,6 +66,14 @@ pub struct UpdatesSpec {
     pub writes_per_call: usize,
     #[serde(default = "default_deadline_ms")]
     pub deadline_ms: f64,
+    /// Every write has the time of its scan as its `as_of`.
+    #[serde(default)]
+    pub as_of: bool,
+    /// So many of those scans were made earlier, by up to `late_by_s`.
+    #[serde(default)]
+    pub late_share: f64,
+    #[serde(default)]
+    pub late_by_s: f64,
 }
 
 fn one() -> usize {
@@ -239,6 +247,8 @@ impl Workload {
             ("updates.attributes_per_s", updates.attributes_per_s, 1e12),
             ("updates.zipf", updates.zipf, 100.0),
             ("updates.on_hot_containers", updates.on_hot_containers, 1.0),
+            ("updates.late_share", updates.late_share, 1.0),
+            ("updates.late_by_s", updates.late_by_s, MOST_SECONDS),
             ("updates.deadline_ms", updates.deadline_ms, MOST_SECONDS * 1e3),
             ("transactions.per_s", transactions.per_s, 1e12),
             ("transactions.hot_share", transactions.hot_share, 1.0),
@@ -293,6 +303,10 @@ impl Workload {
             2 <= least && least <= most && most < limits::ENTITIES,
             "transactions.entities must be a range within 2 to {}",
             limits::ENTITIES - 1
+        );
+        ensure!(
+            self.updates.late_share == 0.0 || (self.updates.as_of && self.updates.late_by_s > 0.0),
+            "updates.late_share needs updates.as_of and updates.late_by_s"
         );
         ensure!(self.updates.deadline_ms > 0.0, "updates.deadline_ms must be above 0");
         ensure!(self.transactions.deadline_ms > 0.0, "transactions.deadline_ms must be above 0");
