@@ -11,11 +11,13 @@ from clients import COMMON_ACTIONS, FINAL, ORDINARY_MIXES, PREFIX, Client, Share
 from conformance_clients import CONFORMANCE_MIXES, ConformanceClient
 from contention_clients import CONTENTION_MIXES, ContentionClient
 from liveness import started
+from mark_clients import MARK_MIXES, MarkClient
 from order_clients import ORDER_MIXES, OrderClient
 
 ANSWER_TIMEOUT = 30
 HEALTH_TIMEOUT = 180
 CLIENTS_PER_MIX = 2
+FIRST_EDITION_WITH_MARKS = 3
 # The number of a client that both writes and transacts.
 DISPATCHER = CLIENTS_PER_MIX * list(ORDINARY_MIXES).index("dispatcher")
 
@@ -77,7 +79,9 @@ class Auditor:
 
     def start_clients(self):
         """Starts the clients, each in a thread."""
-        self.shared = SharedState(self.cluster.regions, self.cluster.status()["position"])
+        status = self.cluster.status()
+        self.shared = SharedState(self.cluster.regions, status["position"])
+        self.record.has_marks = status["upgrade"]["edition"] >= FIRST_EDITION_WITH_MARKS
         ordinary = [(CLIENTS_PER_MIX, {**mix, **COMMON_ACTIONS}) for mix in ORDINARY_MIXES.values()]
         mixes_by_kind = {
             Client: ordinary,
@@ -85,6 +89,7 @@ class Auditor:
             ConformanceClient: CONFORMANCE_MIXES,
             AdversarialClient: ADVERSARIAL_MIXES,
             OrderClient: ORDER_MIXES,
+            MarkClient: MARK_MIXES if self.record.has_marks else [],
         }
         for region in self.cluster.regions:
             for kind, mixes in mixes_by_kind.items():

@@ -14,11 +14,12 @@ import planted
 import query_checks
 from adversarial_clients import CRATES
 from library_checks import LIBRARY_CHECKS, library_plants
+from mark_checks import MARK_CHECKS
 from replay import Replay, id_of
 
 SHOWN = 3
 HTTP_CHECKS = checks.CHECKS + api_checks.API_CHECKS + order_checks.ORDER_CHECKS
-HTTP_CHECKS += copy_checks.COPY_CHECKS + query_checks.QUERY_CHECKS
+HTTP_CHECKS += copy_checks.COPY_CHECKS + query_checks.QUERY_CHECKS + MARK_CHECKS
 
 
 def check_record(rows):

@@ -161,7 +161,9 @@ def rejections_are_needed(r):
         made = first_objection(r, row, before)[1] if "found" in got else ()
         values = [own_value(r, it, before, made) for it in told]
         if got.get("values_omitted"):
-            if sum(size_on_the_wire(value) + 8 for value in values) <= 1024:
+            overtaking = (r.log.get(it["overtaken_at"], {}) for it in got.get("conflicts", []))
+            may_have_lost = any("as_of" in it for at in overtaking for it in at.get("writes", []))
+            if sum(size_on_the_wire(value) + 8 for value in values) <= 1024 and not may_have_lost:
                 yield "it leaves out values that are small", row
         elif [it.get("value") for it in told] != values:
             yield "it was told a value that the attribute did not have", row
@@ -298,7 +300,8 @@ def watches_are_complete(r):
         if row["snapshot"]:
             after = row["snapshot"][0]["position"]
             given = joined(row["snapshot"])
-            states = {key: r.state(key, after) for key in r.changed if is_watched(key, sent)}
+            state_of = r.state_with_marks if row.get("marks") else r.state
+            states = {key: state_of(key, after) for key in r.changed if is_watched(key, sent)}
             if given != {key: state for key, state in states.items() if state}:
                 yield f"the snapshot is not the state at {after}", where
         expected = []
@@ -308,6 +311,8 @@ def watches_are_complete(r):
             if writes := [
                 write for write in r.log[at]["writes"] if is_watched(write["entity"], sent)
             ]:
+                if "values" in sent:
+                    writes = [it | {"values": r.state(it["entity"], at)} for it in writes]
                 expected.append({**r.log[at], "writes": writes})
         if row["entries"] != expected:
             yield f"its {len(row['entries'])} entries are not the log's {len(expected)}", where

@@ -18,6 +18,7 @@ from alterations import altered, answer, in_every_watch, request
 from conformance_clients import LEDGER
 from demo import REGIONS
 from feature_plants import copy_plants, query_plants
+from mark_checks import mark_plants
 from order_clients import LEAST_GAP, TALLIES
 from replay import Replay, id_of
 
@@ -597,6 +598,7 @@ def conditional_plants(r):
         yield from token_plants(r)
     yield from copy_plants(r)
     yield from query_plants(r)
+    yield from mark_plants(r)
     if stop := next(r.faults("terminate"), None):
         times = {"start": stop["end"] - 1, "end": stop["end"] + 0.1}
         dropped = lambda row: row.update(status=None, node=stop["nodes"][0], **times)

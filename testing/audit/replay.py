@@ -31,6 +31,14 @@ def net(writes):
     return effects
 
 
+def cell_after(cell: dict, write: dict, value: object, position: int) -> dict:
+    """A write with an `as_of` loses to a greater mark, and then sets only the version."""
+    if "as_of" in write and write["as_of"] < cell.get("as_of", 0):
+        return cell | {"version": position}
+    mark = write.get("as_of") or write.get("set_as_of")
+    return {"value": value, "version": position} | ({"as_of": mark} if mark else {})
+
+
 class Replay:
     def __init__(self, rows):
         self.rows = {row["n"]: row for row in sorted(rows, key=lambda row: row["n"])}
@@ -77,11 +85,18 @@ class Replay:
     def _apply(self):
         """Keeps every change to each entity, and the state after it."""
         self.changed, self.changes, self.states = (defaultdict(list) for _ in range(3))
+        # The removed attributes that have a mark, after each change.
+        self.marked_removals = defaultdict(list)
         for position in self.positions:
+            writes = {write["entity"]: write for write in self.log[position]["writes"]}
             for entity, (removed, values) in net(self.log[position]["writes"]).items():
-                state = {} if removed else dict(self.state(entity, position))
-                for name, value in values.items():
-                    state[name] = {"value": value, "version": position}
+                state = {} if removed else self.state_with_marks(entity, position)
+                # A null beside the entity's removal has no net effect, unless it leaves a mark.
+                for name, value in (values | writes[entity].get("set", {})).items():
+                    state[name] = cell_after(state.get(name, {}), writes[entity], value, position)
+                self.marked_removals[entity].append(
+                    {k: v for k, v in state.items() if v["value"] is None and "as_of" in v}
+                )
                 self.changed[entity].append(position)
                 self.changes[entity].append((position, removed, values))
                 self.states[entity].append(
@@ -112,6 +127,12 @@ class Replay:
     def state(self, entity, position):
         count = bisect_right(self.changed.get(entity, []), position)
         return self.states[entity][count - 1] if count else {}
+
+    def state_with_marks(self, entity: str, position: int) -> dict:
+        """It also has the removed attributes that have a mark."""
+        count = bisect_right(self.changed.get(entity, []), position)
+        removals = self.marked_removals[entity][count - 1] if count else {}
+        return self.state(entity, position) | removals
 
     def value(self, field, position):
         return self.state(field["entity"], position).get(field["attribute"], {}).get("value")

@@ -31,6 +31,8 @@ class Record:
             random.SystemRandom().choices(string.ascii_lowercase, k=SUFFIX_LETTERS)
         )
         self.entries = {}
+        self.has_marks = False
+        """Whether some writes have an `as_of`. Watches then ask for marks, unless told not to."""
 
     def now(self):
         return time.monotonic() - self.began
@@ -123,6 +125,8 @@ class HttpClient:
         """Listens until `is_done(through)`. `through` is where the server said to resume."""
         start, through, entries, snapshot, errors = self.record.now(), sent.get("after"), [], [], []
         query, first = json.loads(self.record.encode(sent)), None
+        if notes.setdefault("marks", self.record.has_marks):
+            query["marks"] = "true"
         headers = self._headers(notes.get("holder", self.holder))
         if by_header:
             headers["Last-Event-ID"], query["after"] = query["after"], 0
