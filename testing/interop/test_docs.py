@@ -7,6 +7,7 @@ import sqlite3
 import subprocess
 import sys
 from contextlib import ExitStack, closing, suppress
+from itertools import permutations
 
 import httpx
 from meridian import remove, update
@@ -50,27 +51,25 @@ def test_the_recipe_for_late_scans_is_right_for_scans_in_any_order(trucks, monke
     monkeypatch.setenv("WEST", trucks.url("west-1"))
     opening, *recipes = examples("docs/guide/recipes.md", "python")
     names = {}
-    exec(opening + next(it for it in recipes if "def follow(" in it), names)
-    east, scan, update = names["east"], names["scan"], names["update"]
-    early, late = "2027-01-08T09:00:00Z", "2027-01-08T16:00:00Z"
-    twice, unbooked, cleared, last = (f"shipment/r-{it}" for it in range(4))
+    exec(opening + next(it for it in recipes if "def scan(" in it), names)
+    east, scan, correct = names["east"], names["scan"], names["correct"]
+    hours = {"loaded": 10, "arrived": 12, "delivered": 16}
+    for number, stages in enumerate(permutations(hours)):
+        shipment = f"scanned/r-{number}"
+        for stage in stages:
+            scan(east, shipment, stage, f"2025-01-08T{hours[stage]}:00:00Z")
+        assert east.get(shipment) == {"status": "delivered"}
+        assert [it.set["status"] for it in next(east.history(shipment)).items] == [*stages]
 
-    start = east.write(update(last).set(status="booked", rank=0))
-    for shipment in twice, cleared:
-        east.write(update(shipment).set(status="booked", rank=0))
-    scan(east, twice, "arrived", late)
-    scan(east, twice, "arrived", early)
-    scan(east, unbooked, "delivered", late)
-    scan(east, cleared, "loaded", early)
-    before = east.get(cleared).keys()
-    scan(east, cleared, "delivered", late)
-    east.write(update(cleared).unset(*east.get(cleared).keys() - before))
-    scan(east, last, "loaded", early)
-    next(_ for _ in names["follow"](start) if east.get(last)["status"] == "loaded")
+    correct(east, shipment, "arrived", "2025-01-08T12:00:00Z")
+    scan(east, shipment, "loaded", "2025-01-08T10:00:00Z")
+    assert east.get(shipment) == {"status": "arrived"}
 
-    assert late in str(east.get(twice))
-    statuses = [east.get(it).get("status") for it in (twice, unbooked, cleared)]
-    assert statuses == ["arrived", "delivered", "loaded"]
+
+def test_late_writes(tmp_path, monkeypatch):
+    with Cluster.alone(tmp_path) as node:
+        monkeypatch.setenv("EAST", node.url())
+        exec("".join(examples("docs/guide/late-writes.md", "python")), {})
 
 
 def test_the_readme_and_the_tutorial_from_what_the_demo_prints(tmp_path):
@@ -153,6 +152,8 @@ def test_your_own_store(tmp_path):
     def change():
         client.write_if([], [remove("shipment/1").set(a=1), update("shipment/2").add(n=1)])
         client.write(update("shipment/1").set(a=None, b=2))
+        for mark, value in (2, None), (1, "late"):
+            client.write(update("shipment/scanned").set(status=value, at=mark).as_of(mark))
 
     with ExitStack() as stack:
         cluster = stack.enter_context(Cluster.alone(tmp_path))

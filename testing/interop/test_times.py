@@ -8,7 +8,7 @@ from pathlib import Path
 
 import duckdb
 import pytest
-from meridian import Entry, Refused, TooOld, update
+from meridian import Entry, Refused, TooOld, remove, update
 
 from harness import BINARY, Cluster, eventually, settled
 from old_site import Site
@@ -20,7 +20,7 @@ TICK = timedelta(microseconds=1)
 
 
 def documented_view(copy: Path) -> duckdb.DuckDBPyConnection:
-    [script] = examples("docs/guide/archive.md", "sql")
+    script = "".join(examples("docs/guide/archive.md", "sql"))
     database = duckdb.connect()
     database.execute(script.replace(script.split("'")[1], f"{copy}/"))
     return database
@@ -29,6 +29,27 @@ def documented_view(copy: Path) -> duckdb.DuckDBPyConnection:
 def stop(node: Cluster) -> None:
     node.signal(signal.SIGTERM)
     assert node.child.wait() == 0
+
+
+def test_the_documented_state_has_the_writes_that_won(tmp_path: Path) -> None:
+    with Cluster.alone(tmp_path) as node, node.client() as client:
+        client.write(update("a").set(late=1, gone=None, cleared=1, tied=1, set=1).as_of(200))
+        client.write(update("a").set(cleared=2))
+        client.write_if([], [update("a").set(set=2).set_as_of(150)])
+        client.write(update("a").set(late=3, gone=3, cleared=3, set=3).as_of(100))
+        client.write(update("a").set(tied=3).as_of(200))
+        client.write(update("b").set(old=1, again=1).as_of(200))
+        client.write_if([], [remove("b")])
+        client.write(update("b").set(again=2).as_of(100))
+        next(client.history("b"))
+        found = client.read(["a", "b"])
+        stop(node)
+    query = "SELECT entity, attribute, value.as_integer, mark FROM state"
+    assert {*documented_view(node.dir / "archive-0").sql(query).fetchall()} == {
+        (key, name, value, found.marks[key][name])
+        for key in "ab"
+        for name, value in found[key].items()
+    }
 
 
 def test_every_region_gives_one_time_for_a_write_and_one_position_for_a_time(
