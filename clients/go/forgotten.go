@@ -91,8 +91,9 @@ func (c *call) keysHeld(ctx context.Context, last Position) ([]string, error) {
 func (c *call) lookUnder(ctx context.Context, keys []string, last Position, positions []Position) error {
 	filter := filterFor(keys[0], keys[len(keys)-1])
 	// It looks only for ids, so it does not matter whether a write has lost.
-	filter.Marks = true
-	for event, err := range c.client.Watch(ctx, filter, After(*c.lookAfter)) {
+	marked := filter
+	marked.Marks = true
+	for event, err := range c.client.Watch(ctx, marked, After(*c.lookAfter)) {
 		if errors.Is(err, ErrForbidden) && len(keys) > 1 {
 			cut := 1 + slices.IndexFunc(keys[1:], func(it string) bool { return filterFor(keys[0], it) == filter })
 			if err = c.lookUnder(ctx, keys[:cut], last, positions); err == nil {

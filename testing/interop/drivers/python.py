@@ -86,7 +86,8 @@ def marks(client: Client, key: str) -> list[Any]:
 
 
 def follow(client: Client, order: Json) -> list[Json]:
-    key, states = order["entity"], []
+    key = order["entity"]
+    states: list[Json] = []
     events = client.watch(snapshot=True, entity=key, marks=order["marks"], values=order["values"])
     page = next(events)
     assert isinstance(page, meridian.SnapshotPage)

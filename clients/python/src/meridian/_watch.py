@@ -40,8 +40,8 @@ class Cursor:
         entity: str | None,
         prefix: str | None,
         share: tuple[int, int] | None,
-        marks: bool,
-        values: bool,
+        marks: bool = False,
+        values: bool = False,
     ) -> None:
         if snapshot and after is not None:
             raise ValueError("give at most one of `after` and `snapshot`")
