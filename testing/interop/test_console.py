@@ -145,6 +145,7 @@ def test_the_stores_agree_on_an_entity_whose_last_write_lost(tmp_path, page):
     with Cluster.alone(tmp_path) as node, node.client() as client:
         client.write(update("s/1").set(status="delivered").as_of(200))
         last = client.write(update("s/1").set(status="in transit").as_of(100))
+        assert next(client.search({"status": "delivered"})).items == ["s/1"]
         visit(page, node.url())
         look_up(page, "s/1", last)
         expect(page.locator(".view .pill")).to_have_text([f"at {last:,}", *["agrees"] * 3])

@@ -272,6 +272,7 @@ async fn a_late_write_loses_and_only_a_watch_that_asks_goes_past_it() {
     let held = format!("\"delivered\"  (version {}, as of 200)", shell.cluster.nth(2));
     let read = shell.run("read s/1", 0).await;
     assert!(read.contains(&held) && !read.contains("note"), "{read}");
+    assert!(!shell.run("scan s/", 0).await.contains("note"));
     let scanned = shell.json("scan s/ --marks", 0).await;
     assert_eq!(scanned["entities"]["s/1"]["note"]["as_of"], 200);
     let history = shell.run("history s/1", 0).await;

@@ -139,7 +139,9 @@ fn cells(entity: &EntityState) -> Json {
 }
 
 async fn marks(client: &Client, key: &str) -> Result<Json, Error> {
-    let (read, scanned) = (client.get(key).await?, client.scan_with_marks(key).all().await?);
+    let (mut read, scanned) = (client.get(key).await?, client.scan_with_marks(key).all().await?);
+    // In Rust, a read may also have the cells of removed attributes.
+    read.cells.retain(|cell| cell.value.is_some());
     let history = client.history(key).all().await?;
     let history = Vec::from_iter(history.iter().map(|it| it.write.changes.precedence().fields()));
     Ok(json!([cells(&read), cells(&scanned[0].1), history]))

@@ -3,7 +3,7 @@
 use meridian_api::{json, verify};
 use meridian_model::api::{CallResponse, CopyDigest, PageToken, Reply};
 use meridian_model::query::Digest;
-use meridian_model::query::{Change, ChangeEvent, EntityState};
+use meridian_model::query::{Cell, Change, ChangeEvent, EntityState};
 use meridian_model::{
     Cluster, Conflict, Date, Decline, Key, Outcome, Position, Precedence, ScanCursor, ScanQuestion,
     Value, Write,
@@ -27,7 +27,7 @@ pub(super) fn response(
         Reply::Scan { position, entities, .. } => {
             let next_page = ScanCursor::token_after(scan, response);
             let end = end_of_page(entities.len(), *position, next_page.as_ref());
-            entities.iter().flat_map(entity).chain([end]).collect()
+            entities.iter().flat_map(scanned).chain([end]).collect()
         }
         Reply::Search { position, entities, next_page, values, count } => {
             let end = end_of_page(entities.len(), *position, next_page.as_ref());
@@ -72,15 +72,24 @@ pub(super) fn watch_step(step: &CallResponse, cluster: &Cluster) -> String {
         return response(step, cluster, None);
     };
     let end = (!more).then(|| format!("at position {position}"));
-    Vec::from_iter(entities.iter().flat_map(entity).chain(end)).join("\n")
+    Vec::from_iter(entities.iter().flat_map(scanned).chain(end)).join("\n")
 }
 
 fn value(value: Option<&Value>) -> String {
     value.map_or("absent".into(), |value| json::value(Some(value.as_ref())).to_string())
 }
 
-fn entity((key, state): &(Key, EntityState)) -> Vec<String> {
-    let present = state.cells.iter().filter(|cell| cell.value.is_some() || cell.mark.is_some());
+fn entity(found: &(Key, EntityState)) -> Vec<String> {
+    cells(found, |cell| cell.value.is_some())
+}
+
+/// A scan that asked for marks also has those of removed attributes.
+fn scanned(found: &(Key, EntityState)) -> Vec<String> {
+    cells(found, |cell| cell.value.is_some() || cell.mark.is_some())
+}
+
+fn cells((key, state): &(Key, EntityState), is_shown: fn(&&Cell) -> bool) -> Vec<String> {
+    let present = state.cells.iter().filter(is_shown);
     let Some(width) = present.clone().map(|cell| cell.attribute.chars().count()).max() else {
         return vec![format!("{key}  (absent)")];
     };
