@@ -54,7 +54,7 @@ Now a run has up to 1,000 entities. They are read at its first position, and its
 `test_kafka_faults.py` compares each entity's records with a watch, in a topic of changes and a topic of states. It goes through a snapshot that is interrupted by killing both workers, a killed worker, a frozen worker, a killed broker, a reshard, and a cut with a backlog.
 Two runs committed 17,044 and 18,376 changes, and a `read_uncommitted` consumer saw 413 and 313 more, from aborted transactions.
 
-One run stalled, since [the broker left a transaction open](bugs/kafka-leaves-a-transaction-open.md).
+One run stalled, since [Kafka 4.4.0 left a transaction open](bugs/kafka-leaves-a-transaction-open.md). The tests now use 4.2.2.
 
 Two faults were planted, and each failed it: an offset that stayed one entry behind, which repeated a write; and a resumption three positions late, which skipped one.
 

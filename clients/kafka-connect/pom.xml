@@ -12,7 +12,8 @@
   </licenses>
 
   <properties>
-    <kafka.version>4.4.0</kafka.version>
+    <!-- Brokers from 4.3.0 to 4.4.0 can lose a commit marker (KAFKA-20734), which the fault test meets. -->
+    <kafka.version>4.2.2</kafka.version>
     <maven.compiler.release>17</maven.compiler.release>
     <plugin.folder>${project.build.directory}/plugins/meridian</plugin.folder>
     <project.build.sourceEncoding>UTF-8</project.build.sourceEncoding>
