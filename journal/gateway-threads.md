@@ -1,5 +1,7 @@
 # Sessions that run no transactions have threads of their own
 
+*Superseded by [threads-by-load](threads-by-load.md), which deleted these threads.*
+
 **The problem.** At the whole peak a gateway takes 18,000 calls a second on 1,600 connections, and four in five are plain
 writes and gets. [Half of a call's cost](cost-of-a-call.md) is its socket. On one thread, a transaction waits behind all of those.
 
