@@ -98,7 +98,8 @@ func (w *watch) run(ctx context.Context) error {
 	}
 	for {
 		route, patience := w.failover.choose(w.client.routes), time.Duration(1)
-		if w.after == nil {
+		// Values may have to come from the archive, which is slower.
+		if w.after == nil || w.filter.Values {
 			patience <<= min(w.failures, snapshotDoublings)
 		}
 		gateway, _ := route.current()

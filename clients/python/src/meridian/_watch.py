@@ -26,7 +26,7 @@ REFUSALS_MS = 2000
 READ_TIMEOUT = 5.0
 """The read timeout. A healthy gateway sends something about every second."""
 SNAPSHOT_DOUBLINGS = 5
-"""Both of those double whenever a snapshot's page is cut short, this often at most."""
+"""Both of those double whenever a snapshot or a watch with values fails, this often at most."""
 LONGEST_BOOKMARK = 2000
 """The most that goes in a URL. Proxies refuse one of a few times this."""
 
@@ -61,8 +61,8 @@ class Cursor:
 
     @property
     def _patience(self) -> int:
-        is_scanning = self._snapshot and self._after is None
-        return 1 << min(self._failures, SNAPSHOT_DOUBLINGS) if is_scanning else 1
+        is_slow = (self._snapshot and self._after is None) or "values" in self._filter
+        return 1 << min(self._failures, SNAPSHOT_DOUBLINGS) if is_slow else 1
 
     def find_present(self, client: Core[Any]) -> Steps[None]:
         """Fixes the start before any stream, which may be lost before its first event."""

@@ -201,7 +201,9 @@ public final class Watch implements Iterable<Event>, AutoCloseable {
       lastBookmark = readPresent(anchor).bookmark();
     }
     opener = session.credentials;
-    int patience = cursor instanceof Cursor.After ? 1 : 1 << Math.min(failures, MOST_DOUBLINGS);
+    // Values may have to come from the archive, which is slower.
+    boolean isSlow = cursor instanceof Cursor.InSnapshot || filter.parameters.containsKey("values");
+    int patience = isSlow ? 1 << Math.min(failures, MOST_DOUBLINGS) : 1;
     exchange = session.pool.exchange(gateway);
     exchange.limitSilence(SILENCE.multipliedBy(patience));
     if (isClosed()) {
