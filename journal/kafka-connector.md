@@ -21,7 +21,8 @@ The first three were tried as prototypes before this was built.
 - **Lag needs a sample of the log's position.** An entry has a time, but `progress` has none, and its arrival proves nothing: it may have waited in a socket, or come from a watch that is far behind.
   So an idle share reads the present position, and counts as complete at that moment once its watch has passed it. That costs one small read a second for each idle share.
 - **A gap goes to every partition,** so a task must be told how many there are. It then chooses partitions itself, by Kafka's hash. Otherwise a count that was too small would leave some consumers untold.
-- **Each share has two threads.** A watch blocks, so one thread reads ahead, and the other takes whatever has come. That makes batches for reading states, with no timer and no change to the client.
+- **States come from the watch's `values`.** The connector used to read entities and apply later writes itself, on a second thread for each share. With `as_of` that cannot be right, since a read does not show the marks of removed attributes.
+  The gateway refuses an entry whose entities together pass 16 MiB, which would stop a task for good. So the task then takes that one entry from a watch with `marks`, and reads its entities one by one.
 
 ## One task's rate
 
@@ -37,7 +38,7 @@ Trust the processor time more than the rest. Each row is one run, and all but th
 | changes | 2.6, 6.5, 0.2 | 71,000 | 34 |
 | changes, with at most ten polls a second, as now | 0.5, 7.3, 0.2 | 77,900 | 31 |
 | states, by reads alone | 19.5, 38.3, 38.3 | 20,400 | 66 |
-| **states, by one read and then the writes** | 12.6, 15.7, 15.7 | 41,000 | 83 |
+| states, by one read and then the writes | 12.6, 15.7, 15.7 | 41,000 | 83 |
 | the same | 7.4, 9.2, 7.3 | 50,100 | 68 |
 
 **With changes, one task keeps up with a tenth of the peak,** with under two cores for its worker. With states it is at its limit here: it fell behind, and did not make that up within the run. More tasks on more cores were not measured.
@@ -46,8 +47,8 @@ Trust the processor time more than the rest. Each row is one run, and all but th
 ### The wrong guess about states
 
 The first version applied no write itself. One read served a run of entries in which no entity was written twice, at the run's last position. The guess was that runs would be long.
-But a busy entity ends a run at each of its writes, so its share made a read for nearly every one, in turn, and fell behind almost as fast as time passed. [The patch](kafka-state-by-reads-alone.patch) brings that version back.
-Now a run has up to 1,000 entities. They are read at its first position, and its writes are applied to them.
+But a busy entity ends a run at each of its writes, so its share made a read for nearly every one, in turn, and fell behind almost as fast as time passed. [The patch](kafka-state-by-reads-alone.patch) has that version, and applies to commit 4baae244.
+In the second version, which is that commit's, a run had up to 1,000 entities. They were read at its first position, and its writes were applied to them. The gateway now does the same for `values`.
 
 ## What the tests catch
 

@@ -130,6 +130,48 @@ def test_it_starts_from_now_and_fails_if_its_shares_are_changed(
     kafka.call("DELETE", "/connectors/now")
 
 
+def test_a_late_write_shows_its_mark_as_a_change_and_loses_in_a_state(
+    kafka: Kafka, node: Cluster, stack: ExitStack
+) -> None:
+    """The parcel takes more than a page, so a state of it is joined from parts."""
+    client, label = node.client(), "x" * 900_000
+    client.write(update("emptied").set(note=None).as_of(7))
+    client.write(update("parcel").set(status="delivered", note=None).as_of(200))
+    for name in "ab":
+        client.write(update("parcel").set(**{name: label}))
+    settings = {"meridian.gateways": node.url()}
+    start(kafka, "marked", settings)
+    start(kafka, "decided", settings | {"meridian.records": "state"})
+    client.write(update("emptied").set(note="late").as_of(6))
+    client.write(update("parcel").set(status="loaded", note="late", a=None, b=None).as_of(100))
+    client.write_if([], [update("parcel").set(status="lost").set_as_of(300)])
+
+    def found(name: str, count: int) -> list[Json]:
+        records = once_it_has(stack.enter_context(kafka.topic(name)), count)
+        fields = "key", "set", "state", "marks", "as_of", "set_as_of"
+        records.sort(key=lambda it: it["key"])
+        return [{field: it[field] for field in fields if field in it} for it in records]
+
+    emptied, parcel = {"key": "emptied"}, {"key": "parcel"}
+    assert found("decided", 4) == [
+        emptied,
+        parcel | {"state": {"a": label, "b": label, "status": "delivered"}},
+        parcel | {"state": {"status": "delivered"}},
+        parcel | {"state": {"status": "lost"}},
+    ]
+    marks = {"note": 200, "status": 200}
+    assert found("marked", 6) == [
+        emptied | {"set": {"note": None}, "marks": {"note": 7}},
+        emptied | {"set": {"note": "late"}, "as_of": 6},
+        parcel | {"set": {"a": label}},
+        parcel | {"set": {"b": label, "note": None, "status": "delivered"}, "marks": marks},
+        parcel | {"set": {"a": None, "b": None, "note": "late", "status": "loaded"}, "as_of": 100},
+        parcel | {"set": {"status": "lost"}, "set_as_of": 300},
+    ]
+    for name in "marked", "decided":
+        kafka.call("DELETE", f"/connectors/{name}")
+
+
 def test_the_largest_write_arrives_and_a_large_entitys_state_is_whole(
     kafka: Kafka, node: Cluster, stack: ExitStack
 ) -> None:

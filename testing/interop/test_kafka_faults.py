@@ -63,8 +63,10 @@ def giving_only_first_pages(gateway: str) -> Iterator[str]:
 
 
 def writer(client: Client, keys: list[str], is_regional: bool) -> Callable[[], None]:
-    """A few keys are far busier than the rest. A regional writer goes on while it is cut off."""
+    """A few keys are far busier than the rest. A regional writer goes on while it is cut off, and
+    its writes have an `as_of`, so some of them lose."""
     draw, numbers = random.Random(is_regional), itertools.count()
+    marks = random.Random(is_regional)
 
     def key() -> str:
         return draw.choice(keys[:5] if draw.random() < 0.2 else keys)
@@ -72,10 +74,13 @@ def writer(client: Client, keys: list[str], is_regional: bool) -> Callable[[], N
     def write() -> None:
         notes = None, "fragile", 1.0, 2**62 + 1, True
         updates = [update(key()).set(n=next(numbers), note=draw.choice(notes)) for _ in range(10)]
+        if is_regional:
+            updates = [it.as_of(marks.randint(1, 100)) for it in updates]
         settled(client, lambda: client.write_many(updates, regional=is_regional))
         if not is_regional:
             removed, renewed, counted = draw.sample(keys, 3)
-            writes = remove(removed), remove(renewed).set(n=0), update(counted).add(moves=1)
+            renewal = remove(renewed).set(n=0).set_as_of(marks.randint(1, 100))
+            writes = remove(removed), renewal, update(counted).add(moves=1)
             settled(client, lambda: client.write_if([], writes))
         time.sleep(0.05)
 
@@ -84,7 +89,7 @@ def writer(client: Client, keys: list[str], is_regional: bool) -> Callable[[], N
 
 def entries_between(client: Client, start: int, end: int) -> list[Entry]:
     events = []
-    for event in client.watch(after=start, prefix=PREFIX):
+    for event in client.watch(after=start, prefix=PREFIX, marks=True):
         events.append(event)
         if event.position >= end:
             break
@@ -96,26 +101,26 @@ def exact(values: Json) -> Json:
     return {name: repr(value) for name, value in values.items()}
 
 
-def applied(attributes: Json, write: Change) -> Json:
-    merged = ({} if write.removed else attributes) | write.set
-    return {name: value for name, value in merged.items() if value is not None}
-
-
 def expected(
     initial: Json, writes: list[tuple[Entry, Change]], snapshot_at: int, is_state: bool
 ) -> list[Any]:
-    """One entity's records, from what a watch gave."""
-    attributes = initial
+    """One entity's records, from what a watch gave. It has no marks at first."""
+    attributes, marks = dict(initial), {}
     for _, write in itertools.takewhile(lambda it: it[0].position <= snapshot_at, writes):
-        attributes = applied(attributes, write)
-    records: list[Any] = [("snapshot", snapshot_at, exact(attributes))] if attributes else []
+        write.apply(attributes, marks)
+    shown_marks = {} if is_state else dict(marks)
+    shown = exact(dict.fromkeys(shown_marks) | attributes)
+    records: list[Any] = [("snapshot", snapshot_at, shown, shown_marks)] if shown else []
     for entry, write in (it for it in writes if it[0].position > snapshot_at):
-        attributes = applied(attributes, write)
+        write.apply(attributes, marks)
         provenance = "write", entry.position, entry.time, entry.origin, entry.id
         if not is_state:
-            records.append((*provenance, write.removed, exact(write.set)))
+            rule = write.removed, write.as_of, write.set_as_of
+            records.append((*provenance, *rule, exact(write.set)))
+        elif attributes:
+            records.append((*provenance, False, None, None, exact(attributes)))
         else:
-            records.append((*provenance, False, exact(attributes)) if attributes else None)
+            records.append(None)
     return records
 
 
@@ -125,12 +130,12 @@ def summary(record: Json, field: str) -> Any:
         return None
     assert record["entity"] == record["key"]
     if record["kind"] == "snapshot":
-        return "snapshot", record["position"], exact(record[field])
+        return "snapshot", record["position"], exact(record[field]), record.get("marks", {})
     merged, id = datetime.fromisoformat(record["time"]), record["id"]
     assert abs(record["timestamp"] - merged.timestamp() * 1_000) <= 1
     provenance = merged, record["origin"], id and (id["client"], id["sequence"])
-    is_removed = record.get("remove", False)
-    return record["kind"], record["position"], *provenance, is_removed, exact(record[field])
+    rule = record.get("remove", False), record.get("as_of"), record.get("set_as_of")
+    return record["kind"], record["position"], *provenance, *rule, exact(record[field])
 
 
 def check(topic: Topic, field: str, initial: list[Json], entries: list[Entry]) -> None:

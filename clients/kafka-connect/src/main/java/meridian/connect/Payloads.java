@@ -10,6 +10,7 @@ import java.time.format.DateTimeFormatterBuilder;
 import java.util.Base64;
 import java.util.Map;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.TreeSet;
 import meridian.client.Entity;
 import meridian.client.Event;
@@ -29,7 +30,7 @@ record Payloads(int share) {
     void writeTo(JsonGenerator out) throws IOException;
   }
 
-  /** What a write changed. An attribute that it removed is null. */
+  /** What a write asked for, even if it lost. An attribute that it removed is null. */
   String change(Event.Entry entry, Write write) {
     return object(
         "write",
@@ -41,6 +42,12 @@ record Payloads(int share) {
             out.writeBooleanField("remove", true);
           }
           writeAttributes(out, "set", write.set(), write.unset());
+          if (write.asOf().isPresent()) {
+            out.writeNumberField("as_of", write.asOf().getAsLong());
+          }
+          if (write.setAsOf().isPresent()) {
+            out.writeNumberField("set_as_of", write.setAsOf().getAsLong());
+          }
         });
   }
 
@@ -59,14 +66,37 @@ record Payloads(int share) {
         });
   }
 
-  /** An entity of a snapshot, whose attributes go in the named field. */
-  String snapshot(long position, Entity entity, String field) {
+  /** A whole entity of a snapshot. */
+  String snapshotState(long position, Entity entity) {
     return object(
         "snapshot",
         position,
         out -> {
           out.writeStringField("entity", entity.key());
-          writeAttributes(out, field, entity.attributes(), Set.of());
+          writeAttributes(out, "state", entity.attributes(), Set.of());
+        });
+  }
+
+  /**
+   * Some or all of an entity of a snapshot, with the marks that decide whether later changes win. A
+   * removed attribute that has a mark is null.
+   */
+  String snapshotChange(long position, Entity entity) {
+    var removed = new TreeSet<>(entity.marks().keySet());
+    removed.removeAll(entity.attributes().keySet());
+    return object(
+        "snapshot",
+        position,
+        out -> {
+          out.writeStringField("entity", entity.key());
+          writeAttributes(out, "set", entity.attributes(), removed);
+          if (!entity.marks().isEmpty()) {
+            out.writeObjectFieldStart("marks");
+            for (Map.Entry<String, Long> mark : new TreeMap<>(entity.marks()).entrySet()) {
+              out.writeNumberField(mark.getKey(), mark.getValue());
+            }
+            out.writeEndObject();
+          }
         });
   }
 

@@ -1,7 +1,6 @@
 package meridian.connect;
 
 import java.nio.file.Path;
-import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -30,11 +29,8 @@ final class Settings extends AbstractConfig {
   static final String TOPIC = "topic";
   static final String PARTITIONS = "topic.partitions";
 
-  /** Each share takes a connection and two threads. */
+  /** Each share takes a connection and a thread. */
   static final int MOST_SHARES = 256;
-
-  /** A read of many entities at an old position, which the archive answers, can be slow. */
-  private static final Duration READ_TIMEOUT = Duration.ofSeconds(30);
 
   static final ConfigDef DEFINITION =
       new ConfigDef()
@@ -127,6 +123,14 @@ final class Settings extends AbstractConfig {
   }
 
   Filter filter(int share) {
+    return sendsState() ? entitiesOf(share).withValues() : filterOfChanges(share);
+  }
+
+  Filter filterOfChanges(int share) {
+    return entitiesOf(share).withMarks();
+  }
+
+  private Filter entitiesOf(int share) {
     return Filter.prefix(getString(PREFIX)).share(share, shares());
   }
 
@@ -152,7 +156,7 @@ final class Settings extends AbstractConfig {
   /** Makes a client, which tries the gateways in order and learns of their regions' others. */
   Meridian newClient() {
     List<String> gateways = getList(GATEWAYS);
-    MeridianBuilder builder = Meridian.builder(gateways.get(0)).timeout(READ_TIMEOUT);
+    MeridianBuilder builder = Meridian.builder(gateways.get(0));
     gateways.stream().skip(1).forEach(builder::otherRegion);
     Optional.ofNullable(getString(CA)).map(Path::of).ifPresent(builder::trust);
     Optional.ofNullable(getPassword(TOKEN)).ifPresent(token -> builder.token(token.value()));

@@ -2,15 +2,21 @@ package meridian.connect;
 
 import java.time.Duration;
 import java.time.Instant;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
+import meridian.client.At;
 import meridian.client.Cursor;
 import meridian.client.Entity;
 import meridian.client.Event;
+import meridian.client.Filter;
 import meridian.client.InvalidRequestException;
 import meridian.client.Meridian;
 import meridian.client.RetryLaterException;
 import meridian.client.TooOldException;
+import meridian.client.Watch;
+import meridian.client.Write;
 import org.apache.kafka.connect.errors.ConnectException;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -24,6 +30,9 @@ final class ShareFollower {
 
   /** Events wait while the log's position is asked for, so that is given up on quickly. */
   private static final Duration SAMPLE_TIMEOUT = Duration.ofSeconds(1);
+
+  /** A large entity at an old position, which the archive gives, can be slow to read. */
+  private static final Duration READ_TIMEOUT = Duration.ofSeconds(30);
 
   /** The log had come no further than this position at this time. */
   private record Sample(long position, Instant time) {}
@@ -54,44 +63,86 @@ final class ShareFollower {
     this.hasSent = hasSent;
   }
 
-  /** Runs until the thread is interrupted, or throws an obstacle that will not pass. */
+  /** Runs until the client is closed, or throws an obstacle that will not pass. */
   void follow(Cursor start) throws InterruptedException {
     for (Cursor cursor = start; ; cursor = Cursor.snapshot()) {
       try {
-        followOneWatch(cursor);
+        followFrom(cursor);
+        return;
       } catch (TooOldException e) {
         acceptGap(e.getMessage());
       } catch (InvalidRequestException e) {
         throw new ConnectException(
-            "Meridian will not go on from the offset of share %d: %s. If the cluster has been restored, the topic may hold writes that it has lost, so start a new connector with a new topic."
+            "Meridian will not go on with share %d: %s. If that is because the cluster has been restored, the topic may hold writes that it has lost, so start a new connector with a new topic."
                 .formatted(share, e.getMessage()),
             e);
       }
     }
   }
 
-  private void followOneWatch(Cursor start) throws InterruptedException {
-    var states = new StateReader(client, output::sendStates);
-    try (var events =
-        new ReadAhead(Retries.untilAnswered(() -> client.watch(settings.filter(share), start)))) {
-      while (true) {
-        for (Event event : events.take()) {
-          handle(event, states);
+  /** Returns once the client has been closed. */
+  private void followFrom(Cursor start) throws InterruptedException {
+    for (Cursor cursor = start; ; ) {
+      try (Watch watch = open(settings.filter(share), cursor)) {
+        for (Event event : watch) {
+          handle(event);
+          cursor = event.cursor();
         }
-        states.flush();
+        return;
+      } catch (InvalidRequestException e) {
+        if (!(settings.sendsState() && cursor instanceof Cursor.After)) {
+          throw e;
+        }
+        cursor = sendNextByReads(cursor);
       }
     }
   }
 
-  private void handle(Event event, StateReader states) throws InterruptedException {
+  /**
+   * A watch with values refuses an entry whose entities together pass 16 MiB, so this reads them
+   * one by one. Any other refusal meets this watch too. Gives the cursor after the next event.
+   */
+  private Cursor sendNextByReads(Cursor cursor) throws InterruptedException {
+    try (Watch watch = open(settings.filterOfChanges(share), cursor)) {
+      Event event = watch.iterator().next();
+      if (event instanceof Event.Entry entry) {
+        var states = new HashMap<String, Entity>();
+        for (Write write : entry.writes()) {
+          states.put(write.key(), read(write.key(), entry.position()));
+        }
+        output.sendStates(entry, write -> states.get(write.key()));
+      } else {
+        handle(event);
+      }
+      return event.cursor();
+    }
+  }
+
+  private Entity read(String key, long position) throws InterruptedException {
+    Meridian patient = client.withTimeout(READ_TIMEOUT);
+    try {
+      return Retries.untilAnswered(() -> patient.read(At.position(position), List.of(key)))
+          .get(key);
+    } catch (InvalidRequestException e) {
+      throw new ConnectException(
+          "The state of %s at position %d cannot be read: %s"
+              .formatted(key, position, e.getMessage()),
+          e);
+    }
+  }
+
+  private Watch open(Filter filter, Cursor start) throws InterruptedException {
+    return Retries.untilAnswered(() -> client.watch(filter, start));
+  }
+
+  private void handle(Event event) throws InterruptedException {
     if (event instanceof Event.SnapshotPage page) {
       handlePage(page);
     } else if (event instanceof Event.Progress progress) {
-      states.flush();
       output.sendProgress(progress, timeOf(progress));
       hasSent = true;
     } else if (settings.sendsState()) {
-      states.add((Event.Entry) event);
+      output.sendStates((Event.Entry) event, write -> write.values().orElseThrow());
     } else {
       output.sendChanges((Event.Entry) event);
     }
@@ -114,6 +165,7 @@ final class ShareFollower {
     }
   }
 
+  /** Only states are joined, and they show no marks. */
   private static Entity join(Entity start, Entity rest) {
     var attributes = new LinkedHashMap<>(start.attributes());
     attributes.putAll(rest.attributes());

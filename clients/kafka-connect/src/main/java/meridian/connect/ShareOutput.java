@@ -48,14 +48,15 @@ final class ShareOutput {
     this.offset = start;
   }
 
-  /** Sends what each of an entry's writes changed. */
+  /** Sends what each of an entry's writes asked for. */
   void sendChanges(Event.Entry entry) throws InterruptedException {
     sendWrites(entry, write -> payloads.change(entry, write));
   }
 
   /** Sends the state in which an entry left each entity that it wrote. */
-  void sendStates(Event.Entry entry, Map<String, Entity> states) throws InterruptedException {
-    sendWrites(entry, write -> payloads.state(entry, states.get(write.key())));
+  void sendStates(Event.Entry entry, Function<Write, Entity> stateAfter)
+      throws InterruptedException {
+    sendWrites(entry, write -> payloads.state(entry, stateAfter.apply(write)));
   }
 
   private void sendWrites(Event.Entry entry, Function<Write, String> payload)
@@ -83,9 +84,12 @@ final class ShareOutput {
             new Draft(settings.topic(), partition, key, payloads.gap(page.position()), null));
       }
     }
-    String field = settings.sendsState() ? "state" : "set";
     for (Entity entity : entities) {
-      drafts.add(forEntity(entity.key(), payloads.snapshot(page.position(), entity, field), null));
+      String value =
+          settings.sendsState()
+              ? payloads.snapshotState(page.position(), entity)
+              : payloads.snapshotChange(page.position(), entity);
+      drafts.add(forEntity(entity.key(), value, null));
     }
     send(page, Instant.EPOCH, drafts);
   }
@@ -121,8 +125,7 @@ final class ShareOutput {
     }
 
     // Only the last record moves the offset past the event. A worker on which transactions have
-    // been
-    // turned off may then repeat part of an event, but cannot skip the rest of it.
+    // been turned off may then repeat part of an event, but cannot skip the rest of it.
     var records = new ArrayList<SourceRecord>(drafts.size());
     for (Draft draft : drafts) {
       boolean isLast = records.size() == drafts.size() - 1;
