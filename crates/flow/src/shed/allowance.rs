@@ -33,7 +33,7 @@ const FADE: f64 = 0.995;
 /// If this multiple of what is served is offered, a short queue that is growing is enough to begin shedding.
 const BURST: f64 = 1.5;
 /// A queue that stands this long on under half of the best that has been served is not the callers' doing.
-const BLAMELESS_AFTER: Duration = Duration::from_secs(1);
+const BLAMELESS_AFTER: Duration = Duration::from_secs(3);
 
 /// A gateway's work in a second, lately.
 #[derive(Clone, Copy)]
@@ -59,6 +59,8 @@ pub(super) struct Allowance {
 #[derive(Default)]
 struct Limit {
     capacity: f64,
+    /// What is served, over about a second. Answers come in lumps, whose peaks are no capacity.
+    served: f64,
     best_served: f64,
     step: f64,
     /// How long shedding has seemed not to help.
@@ -91,7 +93,11 @@ impl Allowance {
         let is_growing = standing >= BUSY_FROM + self.unavoidable && queue > self.queue.max(0.25);
         self.queue = self.queue.midpoint(queue);
         if (has_stood && queue > 1.0) || (is_growing && load.offered > BURST * load.served) {
-            self.limit.get_or_insert(Limit { capacity: load.served, ..Limit::default() });
+            self.limit.get_or_insert(Limit {
+                capacity: load.served,
+                served: load.served,
+                ..Limit::default()
+            });
         }
         let limit = self.limit.as_mut()?;
         let slack = (1.0 - 2.0 * self.queue).max(0.0);
@@ -113,12 +119,14 @@ impl Allowance {
 impl Limit {
     /// The `slack` is 1 with no queue, and 0 from half the target on.
     fn follow(&mut self, served: f64, slack: f64) {
-        self.best_served = served.max(self.best_served);
+        self.served += (served - self.served) * GAIN;
+        self.best_served = self.served.max(self.best_served);
         if slack > 0.0 {
             self.best_served *= FADE;
             self.step = (self.step * GROWTH).clamp(FIRST_STEP, LARGEST_STEP);
             let returned = self.capacity.midpoint(SAFE_PART * self.best_served);
-            self.capacity = served.max(returned).max(self.capacity * (1.0 + self.step * slack));
+            self.capacity =
+                self.served.max(returned).max(self.capacity * (1.0 + self.step * slack));
         } else {
             self.capacity += (served - self.capacity) * GAIN;
             self.step = 0.0;
