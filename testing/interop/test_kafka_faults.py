@@ -105,7 +105,8 @@ def expected(
     initial: Json, writes: list[tuple[Entry, Change]], snapshot_at: int, is_state: bool
 ) -> list[Any]:
     """One entity's records, from what a watch gave. It has no marks at first."""
-    attributes, marks = dict(initial), {}
+    attributes = dict(initial)
+    marks: dict[str, int] = {}
     for _, write in itertools.takewhile(lambda it: it[0].position <= snapshot_at, writes):
         write.apply(attributes, marks)
     shown_marks = {} if is_state else dict(marks)
