@@ -38,3 +38,24 @@ A tape could be cut only where a checkpoint had found it, so all of that was kep
 
 **A wrong guess:** that it should go on trimming by the other regions' word until it was within its budget. That changed nothing, since it had no point to trim to.
 A replica now [notes a point](../crates/roles/src/stripe/maintenance.rs) for each thirty-second of its budget that it feeds. All three replicas were within their budgets 21 s after the heal, where they had taken 27, 33 and over 36.
+
+## On processes, where the leader now binds
+
+Each is one run on eight cores, with disks in memory, while the machine's load was over 130. Neither had a breach.
+
+| run | result |
+|---|---|
+| Nine nodes, a cut of 90 s, and one slow node in each other region | 709,000 entries were merged in 19 s, where the aim is 18. West acked every write, opened once, and had verdicts after 20 s. The others' p99 was 1.3 times its usual. |
+| 27 nodes that lose 30 to 70% of their time, and a cut of 60 s | **West had not opened after 60 s.** The backlog fell by only about 2,700 entries a second, so it moved at about twice its write rate. |
+
+The second cluster used all seven of its cores before any noise, so the merge may have been right to yield. But the same fleet has had a queue of 54 ms at its gateways with cores to spare, and the leader yields at 40 ms whatever the cause.
+We did not trace which it was. The simulated noisy story does not show it, since its calls cost no processor time.
+
+**The next thing to try:** have each hub average the live queue while the region is cut off, when the backlog adds nothing, and take one and a half times that as the target if it is over 40 ms.
+That changes nothing on a quiet fleet. It must be tried on one that is truly full, where the merge would then push live writes out.
+
+## A late archive
+
+One archive shard was held for 60 s at 23,000 writes a second, which is an eleventh of the whole peak, on a real disk. It was 1.4 million positions behind, was killed 3 s into catching up, and was current 14 s after it was let go, with no failed call. That was before these changes.
+It gained about seven seconds in each, which is the publisher's `CATCH_UP_SPEED` of eight. We infer that this ration binds, and not the archive, so 20 minutes would take about 170 s. Nothing was changed.
+East's cold p99 was mostly 85 to 115 ms meanwhile, against 70 to 95 before. The old batches were still in the page cache; the feed reads them on the stripe's own thread, which a full 20 minutes on a slow disk may show.
