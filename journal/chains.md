@@ -115,3 +115,53 @@ At first any transaction on a hot attribute could begin a chain, so its values w
 
 Each chain begins one verdict later. The turn's 150 ms are counted from that verdict, so a chain has as many links as before.
 The simulator's storms still meet their limits, of 93% within a second and 60 commits a second on the busiest container while one caller in twenty vanishes.
+
+## A chain holds its own place
+
+**The problem.** Waiting for the first link's verdict cost chains their last points on a quiet machine (97.5 to 99.6%), and on 75 noisy machines only 63% committed within a second.
+The simulator shows both. On stalling machines chains did hardly better than turns alone: 70.7% against 68.3%.
+
+**What limits a chain.** Its links are serial, so an attribute takes at most one commit for each trip from the hub to a caller and back. The busiest container of `hot.toml` is offered 183 a second, and the nth busiest an nth of that.
+
+| a link and its share of the gaps between turns take | 8 ms | 20 ms | 40 ms | 80 ms | 250 ms |
+|---|---|---|---|---|---|
+| the most that can commit | 97% | 90% | 84% | 77% | 66% |
+
+**So 97% is out of reach wherever a caller thinks for 8 ms, or a read takes that long,** as it did on those machines. Such callers need conditions. What can be done is to shorten the link and the gaps.
+
+| what was slow | what was done |
+|---|---|
+| A turn began with a rejected caller, who read again, asked for entry and committed. Only then could the next reader go. | The hub knows the last committed values from the verdicts, and gives them to the first reader as the turn begins. The chain takes its place with a link that is declined, so the place is no caller's. |
+| Each link asked a store for its pre-read. | The gateway uses the cells that it has just returned to that link's reader. |
+| A turn timed out 100 ms after a link's verdict, so a stall set two regions' chains against each other. | That timeout is gone. A turn lasts as long after a link as after its start. |
+| A link that failed ended the turn. | The chain goes on from the value that the link found, up to three times. |
+
+Every link now assumes a pending value, and so has consented. The rule that kept a first link's values back is gone, and so is the guess at whether an ordinary transaction would commit.
+
+Each cell is one simulated run of 6 s, with its first second: the share within a second, and the commits a second on the busiest container. Stalling machines are 33 that lose about a seventh of their time.
+
+| | before | a place of its own, and no short timeout | and no pre-read |
+|---|---|---|---|
+| quiet, on 9 machines | 97.4%, 130 | 98.4%, 149 | **99.2%, 161** |
+| stalling | 76.7%, 17 | 81.4%, 22 | **87.6%, 47** |
+| stalling, callers think for 5 ms, and the hot set moves every 3 s | 76.4%, 15 | | **82.6%, 26** |
+| stalling, and a quarter of the workers are 70 ms late | 70.7%, 12 | | **78.4%, 24** |
+| [the noisy fleet](noisy-fleet.md), where a cold transaction takes 320 ms | 59.9%, 4 | | **65.3%, 8** |
+| quiet, and callers think for 50 ms | 74.9%, 13 | | **77.8%, 14** |
+
+All but the third row's last cell are of a prototype, with a switch for each part. None of this has been run on processes.
+
+**Options that gained nothing,** on stalling machines, without and with the late workers.
+
+| | within a second |
+|---|---|
+| as built: a value is offered to the next reader after 30 ms | 87.6%, 78.4% |
+| after 15 ms | 87.4%, 79.5%, with 3% more attempts |
+| after 60 ms | 86.5%, 78.5% |
+| turns of 250 ms, and not 150 | not run, 79.1% |
+| readers in their order, as built; and passing over those with little time left, which the other rows do | 78.7% and 78.4%, with the late workers |
+
+**A wrong guess.** A bid assumed the value before the last commit, so as to be declined. But where a caller writes the same value twice, that is the present value too. Its bid then committed, again and again, and it had all 358 commits of a run.
+A bid now needs a value that differs.
+
+**Not built.** Links could run side by side if callers first said what they would write, since a new slot seldom depends on the old one. That needs a new call in every library.

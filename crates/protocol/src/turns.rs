@@ -89,8 +89,12 @@ pub enum TurnUse {
 }
 
 impl TurnUse {
+    /// A link that has no turn. If it is declined, its region's chain joins the back of the queue.
+    pub const BID: Self = Self::Continues(Position::ZERO);
+
     pub fn turn(self) -> Option<Position> {
-        if let Self::Ends(turn) | Self::Continues(turn) = self { Some(turn) } else { None }
+        let (Self::Ends(turn) | Self::Continues(turn)) = self else { return None };
+        (self != Self::BID).then_some(turn)
     }
 }
 

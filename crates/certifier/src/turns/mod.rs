@@ -78,7 +78,7 @@ struct ContendedField {
     contests: DecayingCount,
     commits: DecayingCount,
     refusals: DecayingCount,
-    /// The transactions that have followed another in one of this region's chains.
+    /// The transactions that have been links of this region's chain.
     links: DecayingCount,
     is_hot: bool,
     queue: WaitQueue,
@@ -174,16 +174,14 @@ impl TurnScheduler {
                     verdict.result == Ok(Outcome::Committed { position: verdict.position });
                 if let Some(chain) = self.chains.get_mut(&claim.wait_queue) {
                     let caller = (verdict.caller.gateway, verdict.caller.correlation_id);
-                    chain.on_verdict(
-                        now,
-                        (verdict.origin == self.region).then_some(caller),
-                        is_committed,
-                    );
+                    let caller = (verdict.origin == self.region).then_some(caller);
+                    let outcome = verdict.result.as_ref().ok();
+                    chain.on_verdict(&entry.field, caller, outcome, batch.writes(verdict));
                 }
                 if is_committed {
                     entry.commits.add();
                     entry.committed = verdict.position;
-                    let is_awaited = claim.turn != TurnUse::None || !entry.queue.is_beaten();
+                    let is_awaited = claim.turn.turn().is_some() || !entry.queue.is_beaten();
                     if is_awaited && entry.pause.end(now) {
                         self.pauses.push((entry.field.clone(), Duration::ZERO));
                     }
@@ -221,7 +219,7 @@ impl TurnScheduler {
             && proposal.command.read(&mut transaction).is_ok()
         {
             let link = ((*gateway, *correlation_id), &transaction);
-            if chain.on_proposal(now, (&entry.field, &entry.queue), link, &mut claim.turn) {
+            if chain.on_proposal(now, (&entry.field, &mut entry.queue), link, &mut claim.turn) {
                 entry.links.add();
             }
             self.advance_chain(now, claim.wait_queue);

@@ -2,7 +2,8 @@
 //!
 //! A *queued caller* is a rejection that is in the log, and that its gateway is holding back. They
 //! queue in log order, so every region has the same queue. The caller at the front has the *turn*:
-//! its rejection is released, and it reads again and commits with no competition.
+//! its rejection is released, and it reads again and commits with no competition. A region's
+//! [chain](super::chain) queues in the same way, with a link that has been declined.
 //!
 //! Each region also has its own *entry queue*, for transactions that are not yet in the log. A
 //! newcomer is refused if its turn would come too late. One that could commit ahead of the turn is
@@ -11,7 +12,7 @@
 use std::collections::{BTreeSet, VecDeque};
 use std::time::Duration;
 
-use meridian_model::{Instant, LogTime, Outcome, Position, Region, RequestId, codec};
+use meridian_model::{Decline, Instant, LogTime, Outcome, Position, Region, RequestId, codec};
 use meridian_protocol::CorrelationId;
 use meridian_protocol::flat::FlatVerdict;
 use meridian_protocol::turns::{TurnClaim, TurnRequest, TurnSignal, TurnUse};
@@ -32,9 +33,6 @@ const MIN_TURN: Duration = Duration::from_millis(250);
 const MAX_TURN: Duration = Duration::from_secs(1);
 /// A newcomer may take the turn of a caller who has not retried within this time.
 pub(super) const GRACE: Duration = Duration::from_millis(30);
-/// A turn that a [chain](super::chain) has kept times out this long after its last link. That allows for
-/// two callers in a row who never send theirs.
-pub(super) const NEXT_LINK_WITHIN: Duration = Duration::from_millis(100);
 /// A caller who is rejected during its own turn keeps the turn, for this many attempts in all.
 const MAX_ATTEMPTS: u8 = 3;
 /// A plain write is sealed only once another region has it, so some still reach the log this long
@@ -70,6 +68,8 @@ struct QueuedCaller {
     client: Option<u64>,
     /// When the caller gives up. It is in log time, so that all regions skip the same callers.
     until: LogTime,
+    /// The place is that of its region's [chain](super::chain), and no rejection is being held.
+    is_chain: bool,
 }
 
 #[derive(Clone, Copy, Debug)]
@@ -160,9 +160,32 @@ impl WaitQueue {
             || self.entering.back().is_some_and(|since| now - *since < ENTRY_LIMIT)
     }
 
-    /// Whether nothing that is known stands in the way of an attempt that read the field there.
-    pub(super) fn expects_to_commit(&self, read: Position, turn: Option<Position>) -> bool {
-        read >= self.written && self.queued.front().map(|front| front.position) == turn
+    /// Whether this region's chain is queued, other than for this turn.
+    pub(super) fn has_place_for_chain(&self, turn: Option<Position>) -> bool {
+        self.places_of_chain(self.region).any(|place| Some(place) != turn)
+    }
+
+    fn places_of_chain(&self, region: Region) -> impl Iterator<Item = Position> {
+        self.queued
+            .iter()
+            .filter(move |it| it.is_chain && it.origin == region)
+            .map(|it| it.position)
+    }
+
+    /// The turn, if it has begun and is that of this region's chain.
+    pub(super) fn turn_of_chain(&self) -> Option<Position> {
+        let front = self.turn.and(self.queued.front())?;
+        (front.is_chain && front.origin == self.region).then_some(front.position)
+    }
+
+    /// The attempt that uses the turn is on its way to the log.
+    pub(super) fn note_turn_taken(&mut self) {
+        self.turn.iter_mut().for_each(|turn| turn.is_taken = true);
+    }
+
+    /// A proposal that has had no verdict for this long is taken to have been dropped.
+    pub(super) fn longest_verdict(&self) -> Duration {
+        self.turn_limit().max(MAX_TURN)
     }
 
     pub(super) fn rest_until(&mut self, end: Instant) {
@@ -195,18 +218,29 @@ impl WaitQueue {
         if is_committed {
             self.on_written(verdict.position);
         }
-        let caller = matches!(outcome, Some(Outcome::Rejected { .. })).then(|| QueuedCaller {
+        let place = |is_chain| QueuedCaller {
             position: verdict.position,
             origin: verdict.origin,
             gateway: verdict.caller.gateway,
             correlation_id: verdict.caller.correlation_id,
             client: client_of(client),
             until: at.logged + claim.timeout(),
-        });
+            is_chain,
+        };
+        let caller = matches!(outcome, Some(Outcome::Rejected { .. })).then(|| place(false));
+        // A link's first condition is what it assumed.
+        let was_wrong = matches!(
+            outcome,
+            Some(Outcome::Declined { reason: Decline::Condition { index: 0, .. }, .. })
+        );
+        let has_successors = matches!(claim.turn, TurnUse::Continues(_));
         // The caller's region may have timed out the turns ahead of it sooner than this one did.
         let Some(ahead) = self.queued.iter().position(|it| Some(it.position) == claim.turn.turn())
         else {
-            return caller.into_iter().for_each(|caller| self.join(caller, signals));
+            let is_bid = was_wrong && has_successors;
+            let has_place = self.places_of_chain(verdict.origin).next().is_some();
+            let chain = (is_bid && !has_place).then(|| place(true));
+            return caller.or(chain).into_iter().for_each(|it| self.join(it, signals));
         };
         (0..ahead).for_each(|_| self.pop_front(signals));
         if let Some(turn) = self.turn.filter(|turn| is_committed && !turn.is_chained) {
@@ -222,14 +256,23 @@ impl WaitQueue {
         let is_excused = self.lost_to_plain_write == verdict.position
             && at.logged - self.first_loss < PLAIN_WRITES_DRAIN;
         let losses = if is_excused { self.losses.max(1) } else { self.losses + 1 };
-        (self.timeouts, self.has_lost) = (0, caller.is_some());
-        if is_committed && matches!(claim.turn, TurnUse::Continues(_)) {
+        let is_chain_broken =
+            self.queued[0].is_chain && (was_wrong || (has_successors && !is_committed));
+        (self.timeouts, self.has_lost) = (0, caller.is_some() || (is_chain_broken && was_wrong));
+        if is_committed && has_successors {
             let round_trip = self.turn.map(|turn| turn.round_trip).unwrap_or_default();
             self.turn = Some(Turn { since: at, round_trip, is_taken: true, is_chained: true });
             return;
         }
         self.pop_front(signals);
-        match caller {
+        // The chain tries again, and the caller of a link that was rejected waits behind it.
+        let loser = if is_chain_broken {
+            caller.into_iter().for_each(|caller| self.join(caller, signals));
+            Some(place(true))
+        } else {
+            caller
+        };
+        match loser {
             Some(caller) if losses < MAX_ATTEMPTS => {
                 self.queued.push_front(caller);
                 self.losses = losses;
@@ -301,13 +344,8 @@ impl WaitQueue {
         self.admit_entries(now, signals);
     }
 
+    /// How long a turn's first attempt may take, and each later link of a chain.
     fn turn_limit(&self) -> Duration {
-        let is_chained = self.turn.is_some_and(|turn| turn.is_chained);
-        if is_chained { NEXT_LINK_WITHIN } else { self.attempt_limit() }
-    }
-
-    /// How long a turn's first attempt may take.
-    fn attempt_limit(&self) -> Duration {
         let round_trip = self.turn.map(|turn| turn.round_trip).unwrap_or_default();
         (3 * self.interval).clamp(MIN_TURN, MAX_TURN).max(2 * round_trip)
     }
@@ -377,7 +415,7 @@ impl WaitQueue {
         let front = self.queued.front().expect("the front caller has the turn");
         self.names_change = front.client != newcomer.client;
         self.enter(now, newcomer, TurnUse::Ends(front.position), signals);
-        self.turn.iter_mut().for_each(|turn| turn.is_taken = true);
+        self.note_turn_taken();
         self.admit_entries(now, signals);
     }
 
@@ -442,7 +480,7 @@ impl WaitQueue {
         signals: &mut TurnSignals,
     ) {
         let TurnRequest { correlation_id, wait_queue, timeout, .. } = newcomer.request;
-        let ample = 2 * (self.interval * self.ahead() as u32 + self.attempt_limit());
+        let ample = 2 * (self.interval * self.ahead() as u32 + self.turn_limit());
         let left = timeout.saturating_sub(now - newcomer.since).min(ample);
         let claim = TurnClaim::new(wait_queue, turn, left);
         signals.push((newcomer.gateway, correlation_id, TurnSignal::Enter(Some(claim))));
@@ -466,7 +504,7 @@ impl WaitQueue {
     }
 
     fn release(&self, caller: &QueuedCaller, signals: &mut TurnSignals) {
-        if caller.origin == self.region {
+        if caller.origin == self.region && !caller.is_chain {
             let QueuedCaller { gateway, correlation_id, .. } = *caller;
             signals.push((gateway, correlation_id, TurnSignal::Release(self.written)));
         }

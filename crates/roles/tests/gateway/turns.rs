@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use meridian_model::api::{At, Call, CallResponse, Code, Error, Reply};
 use meridian_model::*;
-use meridian_protocol::records::ReplyTo;
+use meridian_protocol::records::{Command, ReplyTo};
 use meridian_protocol::turns::{TurnClaim, TurnRequest, TurnSignal, TurnUse};
 use meridian_protocol::{CertifierProgress, CorrelationId, DenialReason, Message, RelayHop};
 
@@ -217,5 +217,36 @@ fn a_pipelined_read_that_names_no_hot_attribute_does_not_wait() {
     for selection in [Selection::All, Selection::only(["colour"])] {
         let mut rig = TurnHarness::reading(selection);
         assert!(rig.requests.is_empty() && rig.gateway.result().is_some_and(|it| it.is_ok()));
+    }
+}
+
+#[test]
+fn a_link_waits_for_no_store_if_its_readers_snapshot_has_all_of_its_inputs() {
+    for (also_tested, pre_reads) in [("slot", 0), ("colour", 1)] {
+        let mut rig = TurnHarness::idle();
+        rig.hear(Message::Progress(progress(2, 5)));
+        let wanted = vec![(HOT.into(), Selection::only(["slot"]))];
+        rig.gateway.call(Call::read(wanted, At::Recent, true));
+        let asked = rig.gateway.tick().queries.remove(0);
+        let cells = vec![query::Cell::unmarked("slot", Position(5), Some(6.into()))];
+        let state = query::EntityState { cells, removed_at: None };
+        rig.gateway.answer(&asked, 5, found(&asked, &state, 0));
+        rig.hear(rig.metadata());
+        let (slot, value) = (Field::new(HOT, "slot"), Some(7.into()));
+        let pending = TurnSignal::Pending(vec![(slot.clone(), value.clone())]);
+        rig.signal(rig.requests[0].correlation_id, pending);
+
+        let other = Condition::Test(Field::new(HOT, also_tested), Test::Present);
+        let conditions = vec![Condition::Test(slot, Test::Pending(value)), other];
+        rig.gateway.call(transact(Transaction { conditions, ..Default::default() }));
+        let sent = rig.gateway.tick();
+        assert_eq!((sent.queries.len(), sent.proposals.len()), (pre_reads, 1 - pre_reads));
+        for proposal in sent.proposals {
+            let Command::Transact { pre_read: Some(pre_read), .. } = proposal.command else {
+                panic!("{proposal:?} has no pre-read")
+            };
+            assert_eq!(pre_read.position, Position(5));
+            assert_eq!(pre_read.inputs, [Marked { value: Some(6.into()), mark: None }]);
+        }
     }
 }

@@ -135,6 +135,17 @@ fn a_busy_lone_node_still_folds_every_three_milliseconds() {
     });
 }
 
+/// With a block and a fold every 3 ms, these machines made 300 folds a second.
+#[test]
+fn machines_that_stall_now_and_then_fold_once_in_a_round() {
+    tell(7, SimPlan::eleven_per_region(), async |sim| {
+        let noise = Noise::start_milder(sim, Prices::default(), 0.04, 0);
+        let sample = sample(sim, &SteadyLoad::new(sim), &ALL, BUSY_STREAMS).await;
+        noise.stop();
+        assert!(sample.folds <= MOST_FOLDS, "{sample:?}");
+    });
+}
+
 #[test]
 fn a_noisy_fleet_that_cannot_keep_in_step_folds_no_more_often() {
     tell(6, noisy_fleet::plan(), async |sim| {

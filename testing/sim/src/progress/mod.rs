@@ -10,6 +10,7 @@ mod congestion;
 mod library;
 mod lone_node;
 mod long_cuts;
+mod noisy_chains;
 mod noisy_fleet;
 mod noisy_load;
 mod noisy_rejoin;

@@ -72,13 +72,18 @@ pub(super) struct Noise {
 impl Noise {
     /// Gives each machine one core, on which work costs these `prices`.
     pub(super) fn start(sim: &Sim, prices: Prices) -> Self {
+        Self::start_milder(sim, prices, 1.0, SLOW_WORKERS)
+    }
+
+    /// Machines lose only this `part` of what they usually do, and each region has so many slow workers.
+    pub(super) fn start_milder(sim: &Sim, prices: Prices, part: f64, slow_workers: usize) -> Self {
         let (cluster, mut rng) = (&sim.plan.cluster, sim.rng());
         let mut late_senders = Vec::new();
         for region in cluster.regions() {
             let workers = nodes(sim, |it| it.region() == region && !matches!(it, Peer::Hub { .. }));
             late_senders.extend(workers.iter().map(|worker| (*worker, LATE)));
             let mut rest = workers;
-            for _ in 0..SLOW_WORKERS {
+            for _ in 0..slow_workers {
                 late_senders.push((rest.swap_remove(rng.below(rest.len())), MUCH_LATER));
             }
         }
@@ -90,6 +95,7 @@ impl Noise {
             let roles = Vec::from_iter(cluster.hosted_by(node));
             let lost =
                 LOST_SHARE.start() + (LOST_SHARE.end() - LOST_SHARE.start()) * rng.fraction();
+            let lost = lost * part;
             sim.world().add_core(roles.clone(), prices);
             noise.repeat(lost, move |world, slice| world.take_core_away(roles[0], slice));
             noise.repeat(lost, move |world, slice| {

@@ -26,6 +26,7 @@ use self::hot_fields::HotFields;
 use self::pauses::WritePauses;
 use self::submitter::Submitter;
 pub(crate) use self::submitter::{LogResult, Logged, Payload, too_large};
+pub(crate) use self::turns::Offer;
 use self::turns::Turns;
 pub(crate) use self::watchdog::{NOTABLE, is_decision, is_failure};
 use self::watchdog::{PROBE, Watchdog};

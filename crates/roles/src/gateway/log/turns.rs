@@ -7,7 +7,8 @@
 
 use std::collections::{BTreeMap, VecDeque};
 
-use meridian_model::{Instant, Peer};
+use meridian_model::query::Cell;
+use meridian_model::{Instant, Key, Peer, Position, Value, cost};
 use meridian_protocol::turns::{TurnRequest, WaitQueueId};
 use meridian_protocol::{CorrelationId, Effect, LeaderHint, Message, SendTo};
 
@@ -16,6 +17,8 @@ use crate::gateway::CallNumber;
 use crate::gateway::region::RegionState;
 
 const REMEMBERED_OFFERS: usize = 256;
+/// The most that the cells of one may cost.
+const OFFER_BYTES: usize = 512;
 
 #[derive(Default)]
 pub(super) struct Turns {
@@ -23,8 +26,17 @@ pub(super) struct Turns {
     /// does not wait until it is rejected.
     pub(super) expecting: BTreeMap<CorrelationId, (CallNumber, Option<TurnWait>)>,
     requests: Vec<TurnRequest>,
-    /// The queue of each of the last readers who were given pending values, and have sent no link.
-    offered: VecDeque<WaitQueueId>,
+    /// The last readers who were given pending values, and have sent no link.
+    offered: VecDeque<Offer>,
+}
+
+/// A reader has been given pending values of an entity.
+pub(crate) struct Offer {
+    pub wait_queue: WaitQueueId,
+    pub entity: Key,
+    /// Its snapshot, and a few small cells of the entity there. Its link may need no other pre-read.
+    pub position: Position,
+    pub cells: Vec<Cell>,
 }
 
 pub(super) struct TurnWait {
@@ -74,16 +86,21 @@ impl Log {
         overdue.map(|(call, _)| *call).collect()
     }
 
-    /// A reader in this queue has been given pending values.
-    pub(crate) fn remember_offer(&mut self, wait_queue: WaitQueueId) {
-        self.turns.offered.push_front(wait_queue);
+    pub(crate) fn remember_offer(&mut self, mut offer: Offer) {
+        let mut bytes = 0;
+        offer.cells.retain(|cell| {
+            bytes += cost::attribute(&cell.attribute, cell.value.as_ref().map(Value::as_ref));
+            bytes <= OFFER_BYTES
+        });
+        offer.cells.shrink_to_fit();
+        self.turns.offered.push_front(offer);
         self.turns.offered.truncate(REMEMBERED_OFFERS);
     }
 
-    /// Returns whether such a reader has yet to send its link, and counts this as that link.
-    pub(crate) fn take_offer(&mut self, wait_queue: WaitQueueId) -> bool {
-        let at = self.turns.offered.iter().position(|it| *it == wait_queue);
-        at.and_then(|at| self.turns.offered.remove(at)).is_some()
+    /// The newest offer in this queue that no link has followed yet.
+    pub(crate) fn take_offer(&mut self, wait_queue: WaitQueueId) -> Option<Offer> {
+        let at = self.turns.offered.iter().position(|it| it.wait_queue == wait_queue)?;
+        self.turns.offered.remove(at)
     }
 
     pub(crate) fn flush_turns(&mut self, coordinator: Option<Peer>, effects: &mut Vec<Effect>) {

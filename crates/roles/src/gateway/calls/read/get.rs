@@ -4,12 +4,13 @@
 
 use meridian_model::api::{At, Error, Reply};
 use meridian_model::query::{EntityState, QueryAnswer};
-use meridian_model::{Cluster, Field, Key, Position, Selection, StoreKind};
+use meridian_model::{Cluster, Key, Position, Selection, StoreKind};
 use meridian_protocol::turns::{LONGEST_READ_WAIT, TurnRequest, TurnSignal, WaitQueueId};
 
 use super::{Leeway, Merged, Question, Read};
 use crate::gateway::calls::held::HeldAnswer;
 use crate::gateway::calls::{Context, Event, Machine, Phase, SWEEP, Step};
+use crate::gateway::log::Offer;
 use crate::gateway::stores::ShardParts;
 use crate::gateway::stores::pages::{PageCursor, Snapshot};
 use crate::gateway::stores::plans::{self, GetLayout};
@@ -119,11 +120,13 @@ impl Get {
             ) => {
                 let (position, entities) = (*position, std::mem::take(entities));
                 // Another field may have the same queue, and the caller no right to read it.
-                let is_read = |field: &Field| entities.iter().any(|it| it.0 == field.entity);
-                if pending.is_empty() || !pending.iter().all(|(field, _)| is_read(field)) {
+                let is_hot = |key: &Key| pending.iter().all(|(field, _)| field.entity == *key);
+                let hot = entities.iter().find(|(key, _)| !pending.is_empty() && is_hot(key));
+                let Some((entity, state)) = hot else {
                     return Ok(Some(Reply::Read { position, entities }));
-                }
-                cx.log.remember_offer(wait_queue);
+                };
+                let (entity, cells) = (entity.clone(), state.cells.clone());
+                cx.log.remember_offer(Offer { wait_queue, entity, position, cells });
                 Ok(Some(Reply::PendingRead { position, entities, pending }))
             }
             (Ok(_), Event::Signal(TurnSignal::Full(hint))) => {

@@ -104,11 +104,17 @@ impl Transact {
     /// earlier position will do if it saves waiting for them.
     fn look_up(&mut self, at: Position, is_exact: bool, cx: &mut Context) -> Step {
         cx.call.proceeded = cx.now;
-        if let Some(wait) = self.turn.request(self.key.as_ref(), &self.transaction, cx) {
+        let mut offer = None;
+        if let Some(wait) = self.turn.request(self.key.as_ref(), &self.transaction, &mut offer, cx)
+        {
             self.enter(State::AwaitingTurn(wait), cx);
             return Ok(None);
         }
         let (cluster, fresh_from) = (cx.region.cluster(), cx.region.view().fresh_from());
+        let known = offer.and_then(|it| pre_read::from_offer(&self.transaction, &it, fresh_from));
+        if known.is_some() {
+            return self.propose(known, cx);
+        }
         let (lookup, queries) =
             match self.repeats.plan(cluster, &self.transaction.searches, fresh_from) {
                 Some((repeat, queries)) => (Lookup::Repeat(repeat), queries),

@@ -16,6 +16,7 @@ use meridian_model::{
 use meridian_protocol::records::PreRead;
 use smallvec::SmallVec;
 
+use crate::gateway::log::Offer;
 use crate::gateway::stores::plans::{self, GetLayout};
 use crate::gateway::stores::{QueryTarget, ShardParts};
 
@@ -35,6 +36,25 @@ pub(super) fn plan(
         parts.extend(plan_conflicts(cluster, without_repeats(&transaction.reads)));
     }
     (layout, parts)
+}
+
+/// The pre-read of a chain's link, if its reader's snapshot has all that it needs. The whole chain
+/// waits for each link, and asking a store again would double that wait.
+pub(super) fn from_offer(
+    transaction: &Transaction,
+    Offer { entity, position, cells, .. }: &Offer,
+    fresh_from: Position,
+) -> Option<PreRead> {
+    let is_recent = |seen| (fresh_from..=*position).contains(&seen);
+    let needs_no_recheck = transaction.searches.is_empty()
+        && transaction.positions().chain([*position]).all(is_recent);
+    let input = |field: &FieldRef<'_>| {
+        let cell =
+            cells.iter().find(|it| field.entity == entity && *field.attribute == it.attribute)?;
+        Some(Marked { value: cell.value.clone(), mark: cell.mark })
+    };
+    let inputs = transaction.inputs().iter().map(input).collect::<Option<_>>()?;
+    needs_no_recheck.then_some(PreRead { position: *position, inputs, overtaken: None })
 }
 
 /// Asks what has overtaken these reads.

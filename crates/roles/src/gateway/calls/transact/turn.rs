@@ -12,6 +12,7 @@ use meridian_protocol::CorrelationId;
 use meridian_protocol::turns::{TurnClaim, TurnRequest, TurnSignal, TurnUse};
 
 use crate::gateway::calls::{Context, Event};
+use crate::gateway::log::Offer;
 
 /// A little longer than the leader keeps anyone waiting for entry.
 const ENTRY_LIMIT: Duration = Duration::from_millis(400);
@@ -40,11 +41,13 @@ impl Turn {
         if let Self::Claiming(claim) = self { Some(claim) } else { None }
     }
 
-    /// Begins the wait that the transaction needs, if it needs one and has had none.
+    /// Begins the wait that the transaction needs, if it needs one and has had none. A link is given the
+    /// `offer` that it follows.
     pub(super) fn request(
         &mut self,
         key: Option<&IdempotencyKey>,
         transaction: &Transaction,
+        offer: &mut Option<Offer>,
         cx: &mut Context,
     ) -> Option<TurnWait> {
         let Self::NotRequested = self else { return None };
@@ -57,7 +60,8 @@ impl Turn {
             let timeout_ms = time_left.min(LINK_QUEUE_LIMIT).as_millis() as u16;
             *self = Self::Claiming(TurnClaim { wait_queue, turn: TurnUse::None, timeout_ms });
             // Anybody can call a value pending, and would then be a blind writer that no pause stops.
-            return if cx.log.take_offer(wait_queue) { None } else { await_pause(cx) };
+            *offer = cx.log.take_offer(wait_queue);
+            return if offer.is_some() { None } else { await_pause(cx) };
         }
         let Some((wait_queue, read)) =
             cx.log.hot_fields().queue_of_transaction(cx.now, transaction)

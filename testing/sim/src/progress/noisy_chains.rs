@@ -1,0 +1,52 @@
+//! Chains hold on machines that stall, with callers who think and a hot set that moves.
+
+use std::cell::Cell;
+use std::rc::Rc;
+use std::thread;
+
+use super::noisy_fleet::Noise;
+use super::*;
+use crate::contention::{self, Contention, ContentionResult, RetryPolicy};
+use crate::world::Prices;
+
+/// `testing/workloads/hot.toml`, on machines that lose about a seventh of their time. A link then takes
+/// far longer than the 5 ms between the busiest container's callers, so not all of them can commit.
+/// Returns each region's commits on the busiest containers.
+fn assert_most_commit(seed: u64) -> [u64; 3] {
+    let storm = Contention {
+        per_s: 1_870.0,
+        containers: 10_000,
+        length: Duration::from_secs(6),
+        retry_policy: RetryPolicy::Pipelined { vanishing_percent: 0 },
+        think: Duration::from_millis(5),
+        gateways_per_region: 8,
+        moves_every: Duration::from_secs(3),
+        reports: 0,
+        fault: None,
+    };
+    let busiest = Rc::new(Cell::new([0; 3]));
+    let found = busiest.clone();
+    tell(seed, SimPlan::eleven_per_region(), async move |sim| {
+        let noise = Noise::start_milder(sim, Prices::default(), 0.3, 0);
+        let result = contention::run(sim, storm).await;
+        noise.stop();
+        println!("{result:?}");
+        assert!(100 * result.committed() >= 80 * result.offered, "{result:?}");
+        assert!(10 * result.attempts <= 14 * result.committed(), "{result:?}");
+        found.set(result.busiest_commits);
+    });
+    busiest.get()
+}
+
+/// Regions share a container's time, and a seed may give one region the slower machines. So their
+/// shares of the commits are taken over several seeds.
+#[test]
+fn chains_on_stalling_machines_commit_most_of_a_storm_and_share_it_among_the_regions() {
+    let runs = thread::scope(|scope| {
+        [1, 2, 3]
+            .map(|seed| scope.spawn(move || assert_most_commit(seed)))
+            .map(|it| it.join().unwrap())
+    });
+    let commits = [0, 1, 2].map(|region| runs.iter().map(|run| run[region]).sum());
+    assert!(ContentionResult::shares(commits).iter().all(|share| *share >= 0.28), "{runs:?}");
+}
