@@ -76,6 +76,7 @@ fn busy_regions_of_three_nodes_seal_and_fold_once_in_a_round() {
         assert!(census.transactions_p50[nth] <= Duration::from_millis(floor + 15));
         assert!(census.transactions_p99[nth] <= Duration::from_millis(floor + 20));
     }
+    assert!(census.writes_p99[2] <= Duration::from_millis(165), "west's writes are held too long");
 }
 
 /// Stores are sent their queries from afar, but their feeds, which are far larger, stay on their machines.
