@@ -179,6 +179,8 @@ Triples are east / central / west, in ms. The least that physics allows a commit
 - [cold-misses](cold-misses.md): what was left of that, and how little it gave.
 - [fewer-packets](fewer-packets.md): what packets cost between machines, and sending fewer.
 - [one-beat](one-beat.md): a census of packets, one beat for plain writes, and which paces beat their own absence.
+- [one-cadence](one-cadence.md): busy regions seal in step, for half as many folds.
+- [head-start](head-start.md): a shorter hold-back for a distant region, and why the gate waits for batches.
 - [a-longer-beat](a-longer-beat.md): 20 ms past four workers, foreign batches that share packets, and one thread for a light worker.
 - [slow-machines](slow-machines.md): hubs name a machine that is far slower than its peers, and why handovers for stalls stay.
 - [queries-linger](queries-linger.md): gets wait 2 ms for others to the same machine, and why a shared round lost.
