@@ -11,7 +11,7 @@ All figures are simulated, in ms, for east / central / west. Noisy runs have 11 
 | held for 45 ms at most | 62 / 61 / 102; 137 / 127 / 178 | 92 / 85 / 139; 233 / 195 / 267 | 198 / 156 / 247; 434 / 381 / 466 |
 | the same, but not while a batch is overdue | 61 / 60 / 102; 133 / 132 / 179 | 98 / 85 / 141; 207 / 195 / 268 | 160 / 138 / 221; 513 / 504 / 583 |
 | the same, and remote batches never linger | 61 / 60 / 101; 131 / 125 / 167 | 94 / 86 / 129; 233 / 221 / 270 | 152 / 139 / 207; 338 / 329 / 426 |
-| **as built: 40 ms, while stalls are rare** | 61 / 60 / 101; 126 / 122 / 183 | 93 / 82 / 127; 205 / 197 / 242 | 154 / 131 / 178; 361 / 334 / 406 |
+| **40 ms, while stalls are rare** | 61 / 60 / 101; 126 / 122 / 183 | 93 / 82 / 127; 205 / 197 / 242 | 154 / 131 / 178; 361 / 334 / 406 |
 
 On three quiet nodes a region, **west's updates went from a p50 of 182 and a p99 of 197 to 142 and 156.** East's and central's did not change, and nor did transactions.
 On eleven nodes, whose beat is 20 ms, a prototype took west's p99 from 214 to 173. Where machines lose a tenth of their time, the head start is mostly off, and updates wait about as long as before.
@@ -19,6 +19,8 @@ In the first column it was mostly still on, and the p99s of central and west wer
 
 **A wrong guess.** We expected transactions to pay only for batches that were already late, so that the third row would cost nothing. But the origin sees only the nearest region's stripe leader.
 The hold-back's 80 ms are also the slack in which the third region's replicas may stall unseen. So the head start is given only while stalls are rare: about one in three seconds.
+
+**It is built with 45 ms, and not 40.** At 40, east's median transaction in the census took up to 1.2 ms longer. A prototype with 45 gave west's updates a p99 of 161 ms. The noisy runs were not repeated with it.
 
 ## Why the gate waits for batches
 

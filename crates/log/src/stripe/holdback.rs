@@ -23,7 +23,7 @@ use crate::RecentKeys;
 /// Past this many, the oldest are released only together with later ones.
 const BATCHES: usize = 4_096;
 /// Enough for a batch to linger in another region, be synced there, and be reported to its hubs.
-const HEAD_START: Duration = Duration::from_millis(40);
+const HEAD_START: Duration = Duration::from_millis(45);
 /// A batch is overdue once it has taken this much longer than the quickest round trip.
 const OVERDUE_AFTER: Duration = Duration::from_millis(15);
 /// Each stall is remembered for this long, after any earlier ones have been forgotten.
@@ -124,8 +124,8 @@ mod tests {
 
     #[test]
     fn a_distant_regions_batches_wait_only_for_their_head_start() {
-        assert_eq!(held_ms(80, &[]), 40);
-        assert_eq!(held_ms(80, &[500, 1_000]), 40);
+        assert_eq!(held_ms(80, &[]), 50);
+        assert_eq!(held_ms(80, &[500, 1_000]), 50);
     }
 
     #[test]
