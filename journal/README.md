@@ -167,7 +167,8 @@ Triples are east / central / west, in ms. The least that physics allows a commit
 - [seats-and-rounds](seats-and-rounds.md): a role keeps to one thread, and a busy thread works in rounds. *Its count of threads was set again in what-a-node-costs.*
 - [what-a-node-costs](what-a-node-costs.md): fewer, busier threads; and why a node still has a log for each replica, and the same allocator.
 - [gateway-in-parts](gateway-in-parts.md): a state machine for each kind of call, over four parts. *Every seed kept its trace, but the code grew.*
-- [gateway-threads](gateway-threads.md): sessions that run no transactions have threads of their own; and what is left of a call's cost.
+- [threads-by-load](threads-by-load.md): a worker's threads follow its load, and a gateway serves its sessions in its own turn. *A call costs 46 µs, and not the 29 that was hoped for.*
+- [gateway-threads](gateway-threads.md): sessions that run no transactions have threads of their own; and what is left of a call's cost. *Superseded by threads-by-load.*
 - [the-tail](the-tail.md): what made the slowest transactions slow.
 - [what-a-verdict-waits-for](what-a-verdict-waits-for.md): each wait, its share of the tail, and its way round.
 - [holding-back](holding-back.md): plain writes leave the transactions' path, and pay a round trip.
