@@ -164,4 +164,6 @@ All but the third row's last cell are of a prototype, with a switch for each par
 **A wrong guess.** A bid assumed the value before the last commit, so as to be declined. But where a caller writes the same value twice, that is the present value too. Its bid then committed, again and again, and it had all 358 commits of a run.
 A bid now needs a value that differs.
 
+**Regions share a container's time, and not its commits.** On one seed of the stalling machines west had 27% of the busiest containers' commits, and over three seeds 30%. Before, it had 17% on that seed.
+
 **Not built.** Links could run side by side if callers first said what they would write, since a new slot seldom depends on the old one. That needs a new call in every library.
