@@ -27,7 +27,8 @@ A *deaf* caller ignores the level, does not mark its reads, and comes back when 
 | a growing queue begins to shed early in a burst; the rate grows by up to 30% a round | 89% | 65% | 7% |
 | changes that use up their timeouts count as a queue; the rate returns to the best that was served | 82% | 65% | 16% |
 | the rate grows by 8% at most; the wait grows as the sixth power | 84% | 74% | 54% |
-| **as built:** a queue for permits counts only once it refuses | **81%** | **74%** | |
+| a queue for permits counts only once it refuses | 81% | 74% | |
+| **as built:** the best that was served is judged over a second | **83%** | **73%** | |
 
 With 300 ms the core can commit only about 2,160 a second. That is served from the burst's third second on, and a third and two thirds of it in the first two.
 Plain writes with 300 ms reach their capacity, of about 7,000 a second, in the fourth second.
@@ -40,6 +41,27 @@ Plain writes with 300 ms reach their capacity, of about 7,000 a second, in the f
 - *Shedding for any wait for a permit.* When transactions began in a flood of writes, their own grant took a moment to grow, and three quarters of them were shed.
 - *Judging "shedding does not help" by successes alone.* A collapse of calls with short timeouts looks the same, and shedding was switched off in the middle of it.
 
+## On processes
+
+Nine nodes on two cores were offered the peak's mix, by 1,560 Rust clients with TLS and one token, at three times the capacity that a ramp had just found, for 20 s. No run had a breach.
+**The machine's other cores had a load of 70 to 240,** so its speed wandered by a third or more within a run. Each line is one run, and every run is listed. The aims are 90%, and normal waits within 5 s.
+
+| controller | timeouts | served | normal after | `unknown` |
+|---|---|---|---|---|
+| the sixth row above, nearly | 5 s | 100% | 3 s | 611 |
+| | 1 s | 130%; 95% | 2 s; **over 9 s** | 8,639; 33,456 |
+| | 300 ms | 159% | **over 9 s** | 60,422 |
+| the seventh | 5 s | 96% | **6 s** | 8,628 |
+| | 1 s | **82%** | 3 s | 32,708 |
+| as built | 5 s | 96% | 3 s | 40 |
+| | 1 s | **89%** | **8 s** | 3,835 |
+
+The run with 300 ms shows little, since a third of its calls failed before the burst too. A trace of a run with 1 s showed that real answers come in far larger lumps than simulated ones.
+One round's peak was taken for the capacity, so the allowance kept returning to twice what could be served. The last change fixed that, and few calls now end as `unknown`.
+In the same trace, west's gateways took half as much as east's, and shed transactions while east still served writes. West's writes use more of their timeouts, and the nodes shared their cores.
+
+On 27 noisy nodes the sixth row's controller acked every update. Callers over HTTP were not measured, since the benchmark has none.
+
 ## What could not be deleted
 
 | without | what happened in the simulator |
@@ -50,12 +72,12 @@ Plain writes with 300 ms reach their capacity, of about 7,000 a second, in the f
 
 The grants also bound commits, which are never shed, and they share a slow store fairly among regions. The limit in flight acts within one round trip, and no level can.
 So both stay, and the limit in flight can still be set off by a neighbour on a noisy machine. The bulk changes' target of 50 ms on a link was not looked at.
-**The code for overload grew by about 550 lines and nine constants.** The aim was to make it a third smaller.
+**The product's code grew by about 790 lines,** of which 430 are the wire's part. The aim was to make the code for overload a third smaller.
 
 ## Limits
 
 - A delay of under the target, which is 300 ms for usual timeouts, sheds nothing. A longer one that does not fall with the load is recognised only once the load has been halved.
-  That takes several seconds for a delay of 800 ms, and far longer for one that is just over the target.
+  That takes up to eight seconds for a delay of 800 ms, and far longer for one that is just over the target.
 - Tokens are compared only within one gateway. If nodes share their cores, a flood at one gateway can shed a heavy caller at another.
 - Without tokens, all calls outside sessions have one level, so a flood of them sheds its bystanders among them too.
 - Priority comes before fairness. In a flood of transactions, all tokens' writes together keep a tenth of the allowance, or 300 a second at each gateway.

@@ -1,6 +1,6 @@
 # commits-collapse
 
-**Since [the one flow control](../reported-capacity.md), and [its changes for shared cores](../three-times-capacity.md):** the tests that were expected to fail pass. [Shedding at the client](../shedding-at-the-client.md) fixed what was left. The rest of this page describes the code before both.
+**Since [the one flow control](../reported-capacity.md), and [its changes for shared cores](../three-times-capacity.md):** the tests that were expected to fail pass. [Shedding at the client](../shedding-at-the-client.md) fixed most of what was left. The rest of this page describes the code before both.
 
 ## How it showed
 At two to three times a cluster's capacity, commits fell from 6,900 a second to almost none, and could stay low for a minute after the load had dropped.
