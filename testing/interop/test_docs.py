@@ -1,5 +1,6 @@
 """Runs the examples in the README and in docs/. Those in Rust are run by `cargo test`."""
 
+import codeop
 import json
 import os
 import re
@@ -88,6 +89,17 @@ def test_the_readme_and_the_tutorial_from_what_the_demo_prints(tmp_path):
         python = "".join(examples("docs/guide/tutorial.md", "python"))
         script = f'{export}\nmeridian status && "$0" -c "$1"'
         subprocess.run(["sh", "-ec", script, sys.executable, python], check=True, timeout=PATIENCE)
+
+
+def test_the_tutorial_can_be_entered_at_the_python_prompt():
+    # Before Python 3.13, a blank line ends a block there, and nothing else does.
+    for example in examples("docs/guide/tutorial.md", "python"):
+        entered = []
+        for line in example.split("\n"):
+            entered.append(line)
+            if codeop.compile_command("\n".join(entered)):
+                entered = []
+        assert not entered
 
 
 def test_api(demo):
