@@ -353,6 +353,21 @@ fn requests_that_never_arrived_can_run_after_later_outcomes_have_been_dropped() 
     assert!((1..100).flat_map(of_all_clients).all(|it| run(&mut table, &it, 0)));
 }
 
+#[test]
+fn a_client_with_no_room_to_record_dropped_ids_still_has_its_latest_remembered() {
+    for kib in 1..=8 {
+        let (mut table, mut ran) = (DedupTable::default(), Vec::new());
+        for key in (1..400).map(|sequence| keeping_gaps(held_by(0, kib, key_for(0, sequence, 1)))) {
+            if run(&mut table, &key, 0) {
+                ran.push(key);
+            }
+            let forgotten =
+                ran.iter().rev().take(64).find(|it| table.lookup(it) == DedupResult::TooOld);
+            assert_eq!(forgotten, None, "with {kib} KiB, after {} requests", ran.len());
+        }
+    }
+}
+
 /// Clients of both editions skip ids and come back to them, with strides that fill a word each or share one.
 #[test]
 fn a_record_of_dropped_ids_stays_within_its_quota_and_lets_none_run_twice() {

@@ -101,11 +101,13 @@ impl SequenceSet {
 
     /// Drops the words below `floor`, and the oldest beyond `most`. Returns a floor that covers them.
     fn trim(&mut self, mut floor: u64, most: usize) -> u64 {
-        while let Some((&first, _)) = self.0.first_key_value()
+        while let Some((&first, &word)) = self.0.first_key_value()
             && (first < floor / 64 || self.0.len() > most.min(WORDS))
         {
             self.0.pop_first();
-            floor = floor.max((first + 1).saturating_mul(64));
+            // In a short record, the rest of this word may be the client's latest requests.
+            let covered = if most < WORDS { u64::BITS - word.leading_zeros() } else { u64::BITS };
+            floor = floor.max((first * 64).saturating_add(covered.into()));
         }
         floor
     }
