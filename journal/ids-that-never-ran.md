@@ -25,3 +25,8 @@ Gateways set it once edition 3 is written. A request with no mark raises the flo
 
 An outcome that has been dropped is still `too_old`: that request did run, and [the error says where to look](../docs/guide/api.md#resending).
 A client that never sends `settled_below` gets no bitmap once its holder is short of room.
+
+## A bug in the first form
+
+When a word of the bitmap was given up, the floor rose to the word's end, as it does for a gateway's name. That covered up to 63 later ids, so one of a client's latest 64 could get `too_old`.
+Seed 2250000002 showed it, with a quota of 1 KiB. The floor now rises only past the word's last dropped id, which is never further than under the old rule.

@@ -368,6 +368,29 @@ fn a_client_with_no_room_to_record_dropped_ids_still_has_its_latest_remembered()
     }
 }
 
+/// The record is kept in words of 64 ids, and the end of a word may be an id that is still to come.
+#[test]
+fn giving_up_the_record_of_dropped_ids_refuses_no_later_id_than_was_dropped() {
+    let key = |kib, sequence| keeping_gaps(held_by(0, kib, key_for(0, sequence, 0)));
+    let mut table = DedupTable::default();
+    for sequence in (2..400).step_by(2) {
+        assert!(run(&mut table, &key(1, sequence), 0));
+        let skipped = (sequence.saturating_sub(127).max(1)..sequence).step_by(2);
+        assert!(skipped.into_iter().all(|it| table.lookup(&key(1, it)) == DedupResult::New));
+    }
+}
+
+#[test]
+fn a_name_that_shrinks_with_a_record_of_dropped_ids_can_use_its_next_id() {
+    let key = |sequence| keeping_gaps(held_by(0, 2, key_for(0, sequence, 1)));
+    let mut table = DedupTable::default();
+    assert!((128..200).all(|it| run(&mut table, &key(it), usize::from(it >= 150))));
+    table.undo(|outcome| outcome.weight > 0);
+    table.sweep(after(2 * IDS_KEPT_FOR), IDS_KEPT_FOR);
+    assert_eq!(table.lookup(&key(128)), DedupResult::TooOld);
+    assert_eq!(table.lookup(&key(150)), DedupResult::New);
+}
+
 /// Clients of both editions skip ids and come back to them, with strides that fill a word each or share one.
 #[test]
 fn a_record_of_dropped_ids_stays_within_its_quota_and_lets_none_run_twice() {

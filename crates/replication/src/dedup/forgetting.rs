@@ -109,7 +109,7 @@ impl<T: MemorySize> DedupTable<T> {
             usage.forgettable -= session.forgettable(client);
             usage.bytes -= session.charge(client) - session.permanent(client);
             horizon = horizon.max(session.newest());
-            session.change(self.steps.current, ClientSession::shrink);
+            session.change(self.steps.current, |it| it.shrink(client));
             session.is_shrunk()
         });
         account.clients.shrink_to(2 * account.clients.len());

@@ -60,7 +60,7 @@ impl<T: MemorySize> DedupTable<T> {
             if let Some(snapshot) = &mut self.snapshot {
                 snapshot.preserve(name, at, (client, session));
             }
-            session.change(self.steps.current, |it| it.forget(forgettable, level, keeps_gaps));
+            session.change(self.steps.current, |it| it.forget(client, level, keeps_gaps));
             usage.forgettable -= forgettable - session.forgettable(client);
             usage.bytes -= charge - session.charge(client);
             self.holders_bytes -= charge - session.charge(client);

@@ -100,14 +100,15 @@ impl SequenceSet {
     }
 
     /// Drops the words below `floor`, and the oldest beyond `most`. Returns a floor that covers them.
-    fn trim(&mut self, mut floor: u64, most: usize) -> u64 {
-        while let Some((&first, &word)) = self.0.first_key_value()
+    fn trim(&mut self, client: &str, mut floor: u64, most: usize) -> u64 {
+        while let Some((&first, &bits)) = self.0.first_key_value()
             && (first < floor / 64 || self.0.len() > most.min(WORDS))
         {
             self.0.pop_first();
-            // In a short record, the rest of this word may be the client's latest requests.
-            let covered = if most < WORDS { u64::BITS - word.leading_zeros() } else { u64::BITS };
-            floor = floor.max((first * 64).saturating_add(covered.into()));
+            // Old folds' verdicts go by the end of the word for a gateway's own name. Any other
+            // client's latest requests may lie between the word's last bit and its end.
+            let unused = if is_gateways(client) { 0 } else { bits.leading_zeros() };
+            floor = floor.max((first * 64).saturating_add((64 - unused).into()));
         }
         floor
     }
@@ -156,11 +157,12 @@ impl<T: MemorySize> ClientSession<T> {
     }
 
     /// Forgets every request, and raises the floor past them all.
-    pub(super) fn shrink(&mut self) {
+    pub(super) fn shrink(&mut self, client: &str) {
         let last = std::mem::take(&mut self.entries).iter().last().map(|entry| entry.sequence);
-        let dropped = self.marks.dropped.take().and_then(|it| it.0.keys().last().copied());
-        let highest = last.max(dropped.map(|word| word * 64 + 63));
-        self.floor = self.floor.max(highest.map_or(0, |it| it.saturating_add(1)));
+        self.floor = self.floor.max(last.map_or(0, |it| it.saturating_add(1)));
+        if let Some(mut dropped) = self.marks.dropped.take() {
+            self.floor = dropped.trim(client, self.floor, 0);
+        }
         self.bytes = 0;
     }
 
@@ -218,23 +220,23 @@ impl<T: MemorySize> ClientSession<T> {
             - latest.map(|entry| DedupEntry::bytes_for(&entry.outcome)).sum::<usize>()
     }
 
-    /// Drops its oldest entries, until about `kept` bytes of its `forgettable` ones are left.
-    pub(super) fn forget(&mut self, forgettable: usize, kept: usize, keeps_gaps: bool) {
-        let (mut count, mut freed) = (0, 0);
+    /// Drops its oldest entries, until about `kept` bytes of its forgettable ones are left.
+    pub(super) fn forget(&mut self, client: &str, kept: usize, keeps_gaps: bool) {
+        let (forgettable, mut count, mut freed) = (self.forgettable(client), 0, 0);
         for entry in self.entries.iter().take(self.entries.len().saturating_sub(LATEST)) {
             if freed >= forgettable - kept {
                 break;
             }
             (count, freed) = (count + 1, freed + DedupEntry::bytes_for(&entry.outcome));
         }
-        self.drop_oldest(count, keeps_gaps, kept / 2);
+        self.drop_oldest(client, count, keeps_gaps, kept / 2);
         self.bytes -= freed;
         self.entries.fit_memory();
     }
 
     /// Drops so many entries. If it `keeps_gaps`, it records their sequences in up to `room` bytes.
     /// The floor covers all that is not recorded.
-    fn drop_oldest(&mut self, count: usize, keeps_gaps: bool, room: usize) {
+    fn drop_oldest(&mut self, client: &str, count: usize, keeps_gaps: bool, room: usize) {
         for sequence in self.entries.iter().take(count).map(|entry| entry.sequence) {
             if !keeps_gaps {
                 self.floor = self.floor.max(sequence.saturating_add(1));
@@ -244,7 +246,7 @@ impl<T: MemorySize> ClientSession<T> {
         }
         self.entries.drop_oldest(count);
         if let Some(dropped) = &mut self.marks.dropped {
-            self.floor = dropped.trim(self.floor, room / WORD_BYTES);
+            self.floor = dropped.trim(client, self.floor, room / WORD_BYTES);
         }
         self.marks.dropped.take_if(|dropped| dropped.0.is_empty());
     }
@@ -259,9 +261,10 @@ impl<T: MemorySize> ClientSession<T> {
         let (sequence, bytes) = (key.id.sequence, DedupEntry::bytes_for(&outcome));
         let (count, freed) = self.surplus(key, bytes, room);
         self.floor = self.floor.max(key.settled_below);
-        match is_gateways(&key.id.client) {
-            true => self.drop_oldest(count, true, usize::MAX),
-            false => self.drop_oldest(count, key.keeps_gaps, spare(key, room) / 2),
+        let client = &key.id.client;
+        match is_gateways(client) {
+            true => self.drop_oldest(client, count, true, usize::MAX),
+            false => self.drop_oldest(client, count, key.keeps_gaps, spare(key, room) / 2),
         }
         self.bytes = self.bytes - freed + bytes;
         self.marks.newest = key.stamp.and(self.marks.newest);
