@@ -20,7 +20,10 @@ The first three were tried as prototypes before this was built.
   The price is that a transform which drops that last record can cause repeats after a restart. Repeats were preferred to a loss.
 - **Lag needs a sample of the log's position.** An entry has a time, but `progress` has none, and its arrival proves nothing: it may have waited in a socket, or come from a watch that is far behind.
   So an idle share reads the present position, and counts as complete at that moment once its watch has passed it. That costs one small read a second for each idle share.
-- **A gap goes to every partition,** so a task must be told how many there are. It then chooses partitions itself, by Kafka's hash. Otherwise a count that was too small would leave some consumers untold.
+- **A gap goes to every partition,** so a task must be told how many there are. It then chooses partitions itself, by Kafka's hash.
+  The count was at first needed only for gaps, and could be changed. But a user would give it on the day of a gap, and one that was too small then moved entities to other partitions, and left their old partitions untold.
+  It is now always needed, and saved with the offsets. A count that is too large makes the producer wait, since a task cannot ask Kafka for the true one.
+  `producer.override.max.block.ms` turns that wait into a clear failure, but it also limits a commit's wait for brokers, so the guide does not set it. The lag's warning names this cause instead. It has its own thread, since a task that waits for Kafka is not polled.
 - **States come from the watch's `values`.** The connector used to read entities and apply later writes itself, on a second thread for each share. With `as_of` that cannot be right, since a read does not show the marks of removed attributes.
   The gateway refuses an entry whose entities together pass 16 MiB, which would stop a task for good. So the task then takes that one entry from a watch with `marks`, and reads its entities one by one.
 
@@ -30,7 +33,7 @@ The first three were tried as prototypes before this was built.
 The updates go 20 to a call, over 420,000 shipments, so the busiest shipment is busier than at the real peak. One task follows all 16 shares. The rate is that of a second connector, which catches up afterwards on 1.6 million records; it includes the task's start.
 
 **The machine was shared.** One Meridian node, the generator, the broker and the worker had eight cores between them, at a high priority, while the machine's 32 had a load of 100 to 220. Folders were in memory, and Kafka had one replica.
-Trust the processor time more than the rest. Each row is one run, and all but the third are from before polls were paced.
+Trust the processor time more than the rest. Each row is one run, and all but the third and the last are from before polls were paced. Only the last is on Kafka 4.2.2, and the rest are on 4.4.0.
 
 | records | lag in seconds: median, most, last | records a second, catching up | µs of the worker for a record |
 |---|---|---|---|
@@ -40,8 +43,9 @@ Trust the processor time more than the rest. Each row is one run, and all but th
 | states, by reads alone | 19.5, 38.3, 38.3 | 20,400 | 66 |
 | states, by one read and then the writes | 12.6, 15.7, 15.7 | 41,000 | 83 |
 | the same | 7.4, 9.2, 7.3 | 50,100 | 68 |
+| **states, from the watch's `values`, as now** | 11.9, 19.4, 19.4 | 51,000 | 42 |
 
-**With changes, one task keeps up with a tenth of the peak,** with under two cores for its worker. With states it is at its limit here: it fell behind, and did not make that up within the run. More tasks on more cores were not measured.
+**With changes, one task keeps up with a tenth of the peak,** with under two cores for its worker. With states it is at its limit here: it fell behind, and did not make that up within the run. `values` took about 40% less of the worker's time, but did not shorten the lag, and what limits it was not found. More tasks on more cores were not measured.
 [The Java client's entry](java-client.md#each-call-beside-gos) has each call's time beside Go's.
 
 ### The wrong guess about states
@@ -58,6 +62,11 @@ Two runs committed 17,044 and 18,376 changes, and a `read_uncommitted` consumer 
 One run stalled, since [Kafka 4.4.0 left a transaction open](bugs/kafka-leaves-a-transaction-open.md). The tests now use 4.2.2.
 
 Two faults were planted, and each failed it: an offset that stayed one entry behind, which repeated a write; and a resumption three positions late, which skipped one.
+
+Some things were tried once by hand, on real processes. A token that expired failed its task within two seconds, and after a new token and a restart all 21 writes were in the topic once.
+A connector of states was stopped for 7,120 writes with random `as_of`s, and then gave the states that the script had worked out. An entity of over 16 MiB failed its task, which named it.
+
+The test restarts a task that Connect has failed, as a user must. In each of two runs whose logs were read, two tasks failed, both on one worker and with Connect's message for a transaction that had expired or been fenced.
 
 The first attempt at a test of gaps used a restored backup, and met `invalid` instead: a restored cluster refuses all of its source's bookmarks. The test now clears the bookmark where it needs a gap.
 The first attempt at timing met a real gap, since the connector had started before the benchmark's `/v1/import`. The task failed and said why.

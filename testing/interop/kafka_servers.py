@@ -173,6 +173,7 @@ class Kafka:
             "exactly.once.support": "required",
             "meridian.shares": 2,
             "topic": name,
+            "topic.partitions": 3,
             "topic.creation.default.partitions": 3,
             "topic.creation.default.replication.factor": 1,
             "topic.creation.default.max.message.bytes": LARGEST_RECORD,

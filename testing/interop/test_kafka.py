@@ -98,6 +98,8 @@ def test_a_wrong_setting_is_refused_by_name(kafka: Kafka, node: Cluster) -> None
         ("meridian.ca", node.dir / "missing.pem"),
         ("meridian.ca", node.file),
         ("topic", "two words"),
+        ("topic.partitions", None),
+        ("topic.partitions", 0),
         ("topic.partitions", 2),
         ("topic.creation.default.cleanup.policy", "compact"),
         ("exactly.once.support", None),
@@ -105,8 +107,6 @@ def test_a_wrong_setting_is_refused_by_name(kafka: Kafka, node: Cluster) -> None
     ]:
         answer = kafka.put("wrong", {"meridian.gateways": node.url(), name: value})
         assert answer.status_code == 400 and name in answer.text, (name, answer.text)
-    answer = kafka.put("wrong", {"meridian.gateways": node.url(), "meridian.on.gap": "snapshot"})
-    assert "topic.partitions" in answer.text
 
 
 def test_it_starts_from_now_and_fails_if_its_shares_are_changed(
@@ -128,6 +128,17 @@ def test_it_starts_from_now_and_fails_if_its_shares_are_changed(
     assert record["key"] == "while stopped"
     assert record["set"] == {"label": {"base64": "/w=="}, "name": '"é"\n'}
     kafka.call("DELETE", "/connectors/now")
+
+
+def test_it_fails_rather_than_move_entities_to_other_partitions(
+    kafka: Kafka, node: Cluster
+) -> None:
+    settings = {"meridian.gateways": node.url()}
+    start(kafka, "moved", settings)
+    fewer = {"topic.partitions": 2, "topic.creation.default.partitions": 2}
+    kafka.configure("moved", settings | fewer)
+    assert "Put those settings back" in kafka.failure("moved")
+    kafka.call("DELETE", "/connectors/moved")
 
 
 def test_a_late_write_shows_its_mark_as_a_change_and_loses_in_a_state(
@@ -219,7 +230,7 @@ def test_a_gap_fails_or_is_announced_and_a_restore_always_fails(
     """
     client, keys = node.client(), [f"crate/{it}" for it in range(30)]
     early = client.write_if([], [update(it).set(n=1) for it in keys]).position
-    announcing = {"meridian.on.gap": "snapshot", "topic.partitions": 3}
+    announcing = {"meridian.on.gap": "snapshot"}
     dropped, unresumable = {"position": early}, {"page": "from another cluster"}
     connectors: dict[str, tuple[Json, list[Json]]] = {
         "dropped": ({}, [dropped, dropped]),

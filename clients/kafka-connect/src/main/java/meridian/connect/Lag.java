@@ -14,11 +14,10 @@ import org.slf4j.LoggerFactory;
 final class Lag {
   private static final Logger LOG = LoggerFactory.getLogger(Lag.class);
 
-  /** A lag of this long is logged, and again this often while it lasts. */
+  /** The lag is checked this often, and logged if it is at least this long. */
   private static final Duration WORTH_A_WARNING = Duration.ofMinutes(1);
 
   private final Map<Integer, Instant> completeAtByShare = new ConcurrentHashMap<>();
-  private long warningDueNanos = System.nanoTime();
 
   static double secondsSince(Instant time) {
     return Math.max(0, Duration.between(time, Instant.now()).toMillis()) / 1_000.0;
@@ -34,14 +33,21 @@ final class Lag {
     return completeAtByShare.values().stream().mapToDouble(Lag::secondsSince).max().orElse(0);
   }
 
-  /** A watch reconnects without a word, so this is how an outage shows in the worker's log. */
-  void warnIfLong() {
-    double seconds = seconds();
-    if (seconds >= WORTH_A_WARNING.toSeconds() && System.nanoTime() - warningDueNanos >= 0) {
-      warningDueNanos = System.nanoTime() + WORTH_A_WARNING.toNanos();
-      LOG.warn(
-          "The task is {} s behind Meridian. It is in a snapshot, is catching up, or can reach no gateway.",
-          Math.round(seconds));
+  /**
+   * Runs until the thread is interrupted. A watch reconnects without a word, and Kafka's producer
+   * waits without one, so this is how either shows in the worker's log.
+   */
+  void warnWhileLong(String topic) throws InterruptedException {
+    while (true) {
+      Thread.sleep(WORTH_A_WARNING.toMillis());
+      long seconds = Math.round(seconds());
+      if (seconds >= WORTH_A_WARNING.toSeconds()) {
+        LOG.warn(
+            "A task for {} is {} s behind Meridian. It is in a snapshot, is catching up, can reach no gateway or broker, or waits because the topic has fewer partitions than {} says.",
+            topic,
+            seconds,
+            Settings.PARTITIONS);
+      }
     }
   }
 }

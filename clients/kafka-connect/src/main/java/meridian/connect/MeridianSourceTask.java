@@ -7,7 +7,6 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.TimeUnit;
-import meridian.client.Cursor;
 import meridian.client.Meridian;
 import org.apache.kafka.common.metrics.Measurable;
 import org.apache.kafka.common.metrics.PluginMetrics;
@@ -35,6 +34,10 @@ public final class MeridianSourceTask extends SourceTask {
   /** Each poll is a Kafka transaction, and a trickle of writes should not make one for each. */
   private static final Duration POLL_INTERVAL = Duration.ofMillis(100);
 
+  private interface Job {
+    void run() throws InterruptedException;
+  }
+
   private final Handoff<Batch> batches = new Handoff<>(MOST_BYTES, Batch::bytes);
   private final Lag lag = new Lag();
   private final List<Thread> threads = new ArrayList<>();
@@ -59,8 +62,10 @@ public final class MeridianSourceTask extends SourceTask {
       var output = new ShareOutput(share, settings, start, batches);
       var follower = new ShareFollower(share, settings, client, output, saved.containsKey(share));
       lag.advance(share, start.completeAt());
-      startThread("meridian-" + settings.topic() + "-" + share, follower, start.cursor());
+      startThread(
+          "meridian-" + settings.topic() + "-" + share, () -> follower.follow(start.cursor()));
     }
+    startThread("meridian-" + settings.topic() + "-lag", () -> lag.warnWhileLong(settings.topic()));
     PluginMetrics metrics = context.pluginMetrics();
     String meaning = "Kafka has all of this task's writes that are older than this.";
     metrics.addMetric(
@@ -68,16 +73,16 @@ public final class MeridianSourceTask extends SourceTask {
         (Measurable) (config, now) -> lag.seconds());
   }
 
-  private void startThread(String name, ShareFollower follower, Cursor start) {
-    Runnable follow =
+  private void startThread(String name, Job job) {
+    Runnable untilStopped =
         () -> {
           try {
-            follower.follow(start);
+            job.run();
           } catch (InterruptedException e) {
             // The task has been stopped.
           }
         };
-    var thread = new Thread(follow, name);
+    var thread = new Thread(untilStopped, name);
     thread.setDaemon(true);
     thread.setUncaughtExceptionHandler(
         (unused, cause) -> batches.fail(new ConnectException(cause.getMessage(), cause)));
@@ -89,7 +94,6 @@ public final class MeridianSourceTask extends SourceTask {
   public List<SourceRecord> poll() throws InterruptedException {
     // Connect polls again only once it has sent all that the last poll gave.
     lastPolled.forEach(batch -> lag.advance(batch.share(), batch.completeAt()));
-    lag.warnIfLong();
     TimeUnit.NANOSECONDS.sleep(pollDueNanos - System.nanoTime());
     lastPolled = batches.takeAll(POLL_WAIT);
     pollDueNanos = System.nanoTime() + POLL_INTERVAL.toNanos();

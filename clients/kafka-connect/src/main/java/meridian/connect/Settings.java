@@ -98,9 +98,10 @@ final class Settings extends AbstractConfig {
           .define(
               PARTITIONS,
               Type.INT,
-              null,
-              Importance.LOW,
-              "The topic's number of partitions. It is needed to send a gap record to each of them.");
+              ConfigDef.NO_DEFAULT_VALUE,
+              Range.atLeast(1),
+              Importance.HIGH,
+              "How many of the topic's partitions are written to. It cannot be changed later.");
 
   Settings(Map<String, String> properties) {
     super(DEFINITION, properties, false);
@@ -114,8 +115,8 @@ final class Settings extends AbstractConfig {
     return topic() + ".progress";
   }
 
-  Optional<Integer> partitions() {
-    return Optional.ofNullable(getInt(PARTITIONS));
+  int partitions() {
+    return getInt(PARTITIONS);
   }
 
   int shares() {
@@ -150,7 +151,9 @@ final class Settings extends AbstractConfig {
   String fixedPart() {
     return String.join(
         ", ",
-        List.of(TOPIC, PREFIX, SHARES, RECORDS).stream().map(it -> it + "=" + get(it)).toList());
+        List.of(TOPIC, PARTITIONS, PREFIX, SHARES, RECORDS).stream()
+            .map(it -> it + "=" + get(it))
+            .toList());
   }
 
   /** Makes a client, which tries the gateways in order and learns of their regions' others. */

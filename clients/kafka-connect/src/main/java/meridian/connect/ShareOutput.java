@@ -79,7 +79,7 @@ final class ShareOutput {
     if (followsGap) {
       // A compacted topic needs a key, and this one is reserved, so no entity has it.
       String key = "_meridian/gap/" + share;
-      for (int partition = 0; partition < settings.partitions().orElseThrow(); partition++) {
+      for (int partition = 0; partition < settings.partitions(); partition++) {
         drafts.add(
             new Draft(settings.topic(), partition, key, payloads.gap(page.position()), null));
       }
@@ -100,13 +100,13 @@ final class ShareOutput {
   }
 
   private Draft forEntity(String key, String value, Long timestamp) {
-    Integer partition = settings.partitions().map(count -> partitionOf(key, count)).orElse(null);
-    return new Draft(settings.topic(), partition, key, value, timestamp);
+    return new Draft(
+        settings.topic(), partitionOf(key, settings.partitions()), key, value, timestamp);
   }
 
   /**
-   * The partition that Kafka would choose among this many. It is chosen here so that no entity goes
-   * to a partition that gets no gap records, even if the topic has more than the setting says.
+   * The partition that Kafka would choose among this many. It is chosen here so that an entity
+   * never moves, and gap records reach all that hold entities, even if the topic gains partitions.
    */
   static int partitionOf(String key, int count) {
     byte[] bytes = key.getBytes(StandardCharsets.UTF_8);

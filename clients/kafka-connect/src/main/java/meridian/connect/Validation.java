@@ -116,18 +116,9 @@ final class Validation {
         given(CREATED_CLEANUP).contains("compact") && !settings.sendsState(),
         CREATED_CLEANUP,
         "compacting changes would lose attributes; set " + Settings.RECORDS + " to \"state\"");
-    refuseIf(
-        settings.sendsSnapshotAfterGap() && settings.partitions().isEmpty(),
-        Settings.PARTITIONS,
-        "give the topic's number of partitions, so that a gap record can be sent to each");
-    settings.partitions().ifPresent(this::checkPartitions);
-  }
-
-  private void checkPartitions(int count) {
     String created = given(CREATED_PARTITIONS);
-    refuseIf(count < 1, Settings.PARTITIONS, "it must be at least 1");
     refuseIf(
-        !created.isEmpty() && !created.equals(Integer.toString(count)),
+        !created.isEmpty() && !created.equals(Integer.toString(settings.partitions())),
         Settings.PARTITIONS,
         "it must be the same as " + CREATED_PARTITIONS);
   }

@@ -23,7 +23,9 @@ class ShareOutputTest {
   private final ShareOutput output =
       new ShareOutput(
           3,
-          new Settings(Map.of(Settings.GATEWAYS, "unused", Settings.TOPIC, "crates")),
+          new Settings(
+              Map.of(
+                  Settings.GATEWAYS, "unused", Settings.TOPIC, "crates", Settings.PARTITIONS, "4")),
           new Offset(Cursor.after(7), Instant.EPOCH),
           batches);
 
