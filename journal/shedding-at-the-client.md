@@ -28,10 +28,14 @@ A *deaf* caller ignores the level, does not mark its reads, and comes back when 
 | changes that use up their timeouts count as a queue; the rate returns to the best that was served | 82% | 65% | 16% |
 | the rate grows by 8% at most; the wait grows as the sixth power | 84% | 74% | 54% |
 | a queue for permits counts only once it refuses | 81% | 74% | |
-| **as built:** the best that was served is judged over a second | **83%** | **73%** | |
+| the best that was served is judged over a second | 83% | 73% | |
+| **as built:** commits may wait 1.6 s for a permit, and not 0.8, while new transactions are shed | **83%** | **79%** | |
 
 With 300 ms the core can commit only about 2,160 a second. That is served from the burst's third second on, and a third and two thirds of it in the first two.
 Plain writes with 300 ms reach their capacity, of about 7,000 a second, in the fourth second.
+
+The last row came from a story with slow stores and a flood of writes, which a change of timing elsewhere took from 86% to 69%. Commits whose reads had passed the level were being refused behind the burst's backlog.
+It now serves 87%, but still only a quarter of the capacity in the burst's second second, before and just after shedding begins.
 
 **Wrong guesses.**
 
@@ -53,11 +57,11 @@ Nine nodes on two cores were offered the peak's mix, by 1,560 Rust clients with 
 | | 300 ms | 159% | **over 9 s** | 60,422 |
 | the seventh | 5 s | 96% | **6 s** | 8,628 |
 | | 1 s | **82%** | 3 s | 32,708 |
-| as built | 5 s | 96% | 3 s | 40 |
+| the eighth | 5 s | 96% | 3 s | 40 |
 | | 1 s | **89%** | **8 s** | 3,835 |
 
 The run with 300 ms shows little, since a third of its calls failed before the burst too. A trace of a run with 1 s showed that real answers come in far larger lumps than simulated ones.
-One round's peak was taken for the capacity, so the allowance kept returning to twice what could be served. The last change fixed that, and few calls now end as `unknown`.
+One round's peak was taken for the capacity, so the allowance kept returning to twice what could be served. The eighth row's change fixed that, and few calls now end as `unknown`.
 In the same trace, west's gateways took half as much as east's, and shed transactions while east still served writes. West's writes use more of their timeouts, and the nodes shared their cores.
 
 On 27 noisy nodes the sixth row's controller acked every update. Callers over HTTP were not measured, since the benchmark has none.

@@ -15,6 +15,7 @@ use meridian_model::{Instant, StoreKind, limits};
 use smallvec::SmallVec;
 
 use crate::admit::line::{Line, LineId, Lines};
+use crate::admit::wait_queue::LONGEST_WAIT;
 use crate::capacity::usage::SATURATED;
 use crate::{Caller, Class, Grant, PermitQueue, ROUND, Rates, Refusal, Resource, Shared, Usage};
 
@@ -88,6 +89,8 @@ pub struct Scheduler {
     memory: usize,
     /// See [`Self::set_thread_busy`]. `None` while the thread has time to spare.
     flight_time: Option<Duration>,
+    /// See [`Self::spare_commits`].
+    spares_commits: bool,
     /// In the gateway's region.
     gateways: usize,
     round_began: Instant,
@@ -106,6 +109,7 @@ impl Scheduler {
             prepaid,
             memory,
             flight_time,
+            spares_commits: false,
             gateways,
             round_began: now,
             refused,
@@ -125,6 +129,12 @@ impl Scheduler {
     /// may need as long on idle cores, and are allowed twice that.
     pub fn set_thread_busy(&mut self, busy: f64, round_trip: Duration) {
         self.flight_time = (busy >= SATURATED).then(|| round_trip + ROUND);
+    }
+
+    /// While new transactions are being shed, that shortens their queues. Those that have begun may then wait
+    /// for the longest time, since to refuse one would waste its reads.
+    pub fn spare_commits(&mut self, are_new_ones_shed: bool) {
+        self.spares_commits = are_new_ones_shed;
     }
 
     /// Takes all that a call still needs, unless it must [wait](Self::enqueue) for some of it.
@@ -159,7 +169,10 @@ impl Scheduler {
             return Err(self.turn_away(now, &caller, line));
         }
         self.enqueue_unrefused(now, (id, caller), claim);
-        let patience = self.lines.get_mut(line).queue.patience(now, line.0);
+        let patience = match line.0 {
+            Class::Transaction if self.spares_commits => LONGEST_WAIT,
+            class => self.lines.get_mut(line).queue.patience(now, class),
+        };
         Ok(now + if is_light { patience.min(timeout / 3) } else { timeout / 2 })
     }
 

@@ -16,7 +16,7 @@ use crate::{Class, ROUND, Resource, smooth};
 
 /// How long a light call may wait if its queue [is new](WaitQueue::is_new), and if it has stood. As in
 /// CoDel, a queue that does not drain gains nothing by being long.
-const LONGEST_WAIT: Duration = Duration::from_millis(1_600);
+pub(crate) const LONGEST_WAIT: Duration = Duration::from_millis(1_600);
 const STANDING_WAIT: Duration = Duration::from_millis(800);
 /// And a plain write in a sustained flood. Callers who each have one call are never refused at once, so they
 /// leave this much work behind, and writes drain only by the capacity that the other classes spare.

@@ -139,6 +139,11 @@ impl Shedder {
         self.levels.as_ref()
     }
 
+    /// Whether any first calls of transactions are shed, or gets, which may be such calls unmarked.
+    pub fn sheds_new_transactions(&self) -> bool {
+        self.cuts[Priority::Get as usize..].iter().any(|cut| *cut != Cut::None)
+    }
+
     pub fn end_round(&mut self, round: Round) {
         let (queue, may_shed) = self.judge_queues(&round);
         self.measure(&round);

@@ -328,6 +328,7 @@ impl Admission {
         let classes = [Class::Write, Class::Read, Class::Transaction];
         let for_permits = classes.map(|class| self.scheduler.permit_queue(now, class));
         self.shedder.end_round(Round { for_permits, ..round });
+        self.scheduler.spare_commits(self.shedder.sheds_new_transactions());
         Demand { rates, cores }
     }
 }
