@@ -1,6 +1,7 @@
 //! West is restored while the only machine that has its newest records is down. It cannot wait for
 //! that one, or a dead machine would keep it down after a power cut. So it uses their numbers again.
 
+use meridian_protocol::Message;
 use meridian_protocol::disk::TapeId;
 use meridian_protocol::status::LogCheck;
 
@@ -149,13 +150,17 @@ fn nor_while_a_lost_batch_could_yet_arrive() {
                 (peer, if is_declared { disk.declared(&mut sim.rng()) } else { disk })
             };
             let snapshots = back_up(sim, &west).into_iter().map(declare);
-            let held_back = serial_write(shipment(100), 100, None, Ack::Global);
-            assert_eq!(call(sim, WEST, held_back, None).await, Err(Code::Unknown));
+            // The sequencer does not hear of the batch, so the lost branch has no block.
+            let is_report = |it: &Message| matches!(it, Message::StripeReport(_));
+            west.iter().for_each(|peer| sim.world().drop_messages(*peer, is_report));
+            let unsealed = serial_write(shipment(100), 100, None, Ack::Global);
+            assert_eq!(call(sim, WEST, unsealed, None).await, Err(Code::Unknown));
             let lost =
                 stripes(west.clone()).into_iter().map(|it| (it, sim.world().own_batches(it)));
             let lost = Vec::from_iter(lost);
             west.iter().for_each(|peer| sim.world().crash(*peer));
             sim.sleep(MOMENT).await;
+            west.iter().for_each(|peer| sim.world().drop_messages(*peer, |_| false));
             for (peer, disk) in snapshots {
                 sim.world().swap_disk(peer, disk);
             }

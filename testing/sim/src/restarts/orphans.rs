@@ -88,11 +88,15 @@ fn a_sequencer_that_seals_orphans_breaks_the_order_whether_or_not_the_first_writ
             let mut old = hubs(sim, WEST);
             old.extend(replicas(sim, FIRST).into_iter().filter(|_| is_first_lost));
             let links = lose_the_block(sim, &old, &peers(sim, WEST), 0).await;
-            // Whichever stripe reports first is sealed first, so the first write's starts late.
-            replicas(sim, FIRST).iter().for_each(|replica| sim.world().crash(*replica));
+            // A restarted stripe is sealed only once other regions follow it. They are late to follow
+            // the first write's stripe, so the second write's is sealed first.
+            let is_holder = |it: &Peer| matches!(it, Peer::Stripe { region, stripe: FIRST, .. } if *region != WEST);
+            let holders = Vec::from_iter(sim.plan.cluster.peers().filter(is_holder));
+            holders.iter().for_each(|holder| sim.world().starve(*holder, Some(WEST)));
+            sim.world().network.heal(&links);
             sim.sleep(3 * MOMENT).await;
-            replicas(sim, FIRST).iter().for_each(|replica| sim.world().restart(*replica));
-            assert_orphaned(sim, &links).await;
+            holders.iter().for_each(|holder| sim.world().starve(*holder, None));
+            assert_orphaned(sim, &[]).await;
         });
         let message = failure.unwrap_err().message;
         assert!(message.contains("real time"), "{message}");
