@@ -49,10 +49,23 @@ Each is one run on eight cores, with disks in memory, while the machine's load w
 | 27 nodes that lose 30 to 70% of their time, and a cut of 60 s | **West had not opened after 60 s.** The backlog fell by only about 2,700 entries a second, so it moved at about twice its write rate. |
 
 The second cluster used all seven of its cores before any noise, so the merge may have been right to yield. But the same fleet has had a queue of 54 ms at its gateways with cores to spare, and the leader yields at 40 ms whatever the cause.
-We did not trace which it was. The simulated noisy story does not show it, since its calls cost no processor time.
+We did not trace which it was.
 
-**The next thing to try:** have each hub average the live queue while the region is cut off, when the backlog adds nothing, and take one and a half times that as the target if it is over 40 ms.
-That changes nothing on a quiet fleet. It must be tried on one that is truly full, where the merge would then push live writes out.
+### The leader excuses the usual queue
+
+The simulated story did show it once the key-value stores' packets were 70 ms late. Each hub now [tracks the live queue](../crates/log/src/backlog.rs) while no backlog is being merged, as during the cut.
+A merge yields at one and a half times that, if that is over 40 ms. So nothing changes on a quiet fleet.
+
+| the leader yields at | noisy, seed 2 | with late stores too, three seeds | their p90, before and in the merge |
+|---|---|---|---|
+| 40 ms | 11.4 s | 7.4, **47.6** and 13.5 s | 642, 744, 596 ms; 575, 685, 657 |
+| 1.5 times the mean queue | 11.4 s | not run | |
+| **1.5 times a queue that rises eight times as fast as it falls** | under 10 s | 7.0, 11.8 and 8.9 s | the same; 666, 743, 600 |
+
+**A wrong guess:** that the mean would do. Noise makes a queue that comes and goes, between 0 and 100 ms, and each peak began the credit's growth again.
+
+The usual queue counts for 100 ms at most, so a merge always yields at 150. On a cluster that was overloaded before the heal, the merge now competes with live writes up to there, where it would have stayed at its least speed.
+Neither that nor the run on 27 nodes has been tried with this rule.
 
 ## A late archive
 

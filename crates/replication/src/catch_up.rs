@@ -21,6 +21,8 @@ const SLOWEST_AWAITED: f64 = 4.0;
 const FASTEST: f64 = 10.0;
 /// The queue that folding a backlog may cause for live calls. It yields before plain writes do.
 const LIVE_QUEUE: Duration = Duration::from_millis(40);
+/// On noisy machines it may cause this many times the queue that they have without it, if that is more.
+const TIMES_USUAL: f64 = 1.5;
 /// The least rate, however slowly the backlog was written.
 const LEAST_BYTES_PER_S: f64 = 1e6;
 /// The write rate is averaged over about this many records.
@@ -61,6 +63,11 @@ impl CatchUpCredit {
         spent.take(now, Duration::ZERO);
         let (capacity, time, written) = (capacity.trusting_queues(), None, Default::default());
         Self { capacity, per_s, paid_at, spent, next_round: now, time, written }
+    }
+
+    /// The part of live calls' queue that does not count against a backlog, where `usual` stands without one.
+    pub fn excused(usual: Duration) -> Duration {
+        usual.scaled(TIMES_USUAL).saturating_sub(LIVE_QUEUE)
     }
 
     /// Call it with each report from the receivers. `busy` is the share of their time that applying

@@ -1,5 +1,7 @@
 //! A region returns from a long cut to a fleet with [noise](super::noisy_fleet) on every machine.
 
+use std::thread;
+
 use meridian_model::cluster::{ClusterFile, NodeConfig, RoleName};
 use meridian_model::{Shard, StoreKind};
 
@@ -8,9 +10,6 @@ use super::*;
 use crate::plan::{REGIONS, complete, demo_file};
 use crate::world::Prices;
 use crate::{Bottleneck, rejoin};
-
-/// A third of the cut, as on quiet machines.
-const MERGED_WITHIN: Duration = Duration::from_secs(10);
 
 /// One stripe, and a machine for every role.
 fn plan() -> SimPlan {
@@ -30,19 +29,37 @@ fn plan() -> SimPlan {
     SimPlan::quiet(complete(ClusterFile { nodes, ..demo_file(1) }))
 }
 
+/// Every packet that a key-value store sends is also `late`, whatever the load.
+fn merges_within(limit: Duration, late: Duration, seed: u64) {
+    tell(seed, plan(), async move |sim| {
+        let noise = Noise::start(sim, Prices::default());
+        let stores = nodes(sim, |it| matches!(it, Peer::Store { kind: StoreKind::Kv, .. }));
+        for from in stores.into_iter().filter(|_| !late.is_zero()) {
+            let machines = 0..sim.plan.cluster.nodes().len();
+            machines.for_each(|to| sim.world().network.slow(from, to, late));
+        }
+        let merged_in = rejoin::run(sim, Bottleneck::None).await.merged_in;
+        noise.stop();
+        assert!(merged_in <= limit, "seed {seed}: merged in {merged_in:.1?}");
+    });
+}
+
 #[test]
 fn a_noisy_fleet_merges_a_backlog_in_a_third_of_the_length_of_its_cut() {
-    std::thread::scope(|scope| {
+    thread::scope(|scope| {
         for seed in 1..=4 {
-            scope.spawn(move || {
-                tell(seed, plan(), async move |sim| {
-                    let noise = Noise::start(sim, Prices::default());
-                    let result = rejoin::run(sim, Bottleneck::None).await;
-                    noise.stop();
-                    let merged_in = result.merged_in;
-                    assert!(merged_in <= MERGED_WITHIN, "seed {seed}: merged in {merged_in:.1?}");
-                });
-            });
+            scope.spawn(move || merges_within(Duration::from_secs(10), Duration::ZERO, seed));
+        }
+    });
+}
+
+/// The stores' queue is mostly over the one at which a backlog yields on quiet machines.
+#[test]
+fn a_backlog_does_not_yield_to_a_queue_that_stood_before_it_was_merged() {
+    let (half_of_the_cut, late) = (Duration::from_secs(15), Duration::from_millis(70));
+    thread::scope(|scope| {
+        for seed in 1..=3 {
+            scope.spawn(move || merges_within(half_of_the_cut, late, seed));
         }
     });
 }
