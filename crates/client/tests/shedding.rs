@@ -64,3 +64,15 @@ async fn a_write_that_may_have_run_stays_in_doubt_when_its_resend_is_shed() {
     });
     assert_eq!(written.unwrap_err().code(), Some(Code::Unknown));
 }
+
+#[tokio::test]
+async fn a_refusal_with_no_level_holds_back_no_other_call() {
+    let cluster = TestCluster::start().await;
+    let client = Client::new(Config::new([cluster.address(0)]).timeout(Duration::from_secs(60)));
+    let refusal = Error::new(Code::Overloaded, "too much text").for_lack_of("index_apply");
+    cluster.set([0], GatewayBehaviour::Refusing(refusal.retry_after(Duration::from_secs(90))));
+    for _ in 0..20 {
+        assert_eq!(client.get("e").await.unwrap_err().code(), Some(Code::Overloaded));
+    }
+    assert_eq!(cluster.state().calls.len(), 20);
+}

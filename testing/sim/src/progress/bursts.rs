@@ -253,6 +253,15 @@ fn one_shared_core_serves_four_fifths_of_its_capacity_throughout_a_burst() {
     });
 }
 
+#[test]
+fn one_shared_core_serves_four_fifths_of_its_capacity_to_callers_that_ignore_the_level() {
+    tell(1, SimPlan::demo(), async |sim| {
+        let seconds = offer_on_one_core(sim, &[(0.5, 2), (3.0, 8)], DEAF).await;
+        let served = least_served_percent(&seconds[2..], CORES_CAPACITY);
+        assert!(served >= 80, "{served}% was served, and the aim is 80%");
+    });
+}
+
 /// Callers have 300 ms. Short queues make smaller batches, so the core then commits only four fifths as many.
 #[test]
 fn one_shared_core_serves_most_of_a_burst_of_transactions_with_short_timeouts() {
