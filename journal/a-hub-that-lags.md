@@ -11,3 +11,9 @@ On 108 machines, west's hubs had replayed nothing 160 s after a cut was healed, 
 Runs stay small while a hub is level, since verdicts leave only when their run ends.
 
 **Turned down:** having each hub keep its log only for those that are following it. On a narrow link, acks come late, and the log would be trimmed under a checkpoint that was still on its way.
+
+## A stripe that has caught up returns to its hub
+
+A stripe replica with a backlog copies commit batches from its peers, so that its hub need not split old batches again. It kept away from the hub for 2 s after it had last been behind.
+After a whole region had stalled, all its replicas therefore copied from another region, and for 300 ms two of them followed each other, which began the 2 s again. The region's reads waited up to 40 ms for its stores.
+A replica now returns once it is within 16 batches of the hub, which still has those split. In `it_waits_for_a_region_that_has_stalled`, seed 1's p99 fell from 106 ms to 56.

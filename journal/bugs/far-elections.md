@@ -100,7 +100,14 @@ Seed 267 of `one_good_link_between_two_distant_regions` misses the bound of 13 s
 | 13.2 | The first verdicts arrive. |
 
 **A wrong guess:** that the useless hand-over was to blame. We had a leader that lacks a quorum hand over to nobody in its own region. Central then stood 1.6 s sooner, but east still outbid it, and the seed still failed. That was not kept.
-A hub that gets no folds could follow one source in each other region before any has more to offer, which should save the last 2.2 s. That has not been built.
+
+After a later redraw, seed 294 took the same steps, and missed by 0.21 s. A hub whose neighbours have had no new verdicts for three round trips now follows a distant hub before that has more to offer. This applies only where the round trip is a second or more.
+
+| option | seed 294 |
+|---|---|
+| Ask a distant hub as soon as it offers more, with no grace. | It missed by 2 ms, since asking takes a round trip. |
+| Follow one beforehand, after four round trips. | It missed by 0.21 s. The rule applied only as the first offers came. |
+| **Follow one beforehand, after three.** | It passes. |
 
 ## Test
 
@@ -112,7 +119,7 @@ were found in sweeps, and have no test of their own. `testing/sim/src/progress/t
 What is left is shown by `half_the_links_break_as_every_round_trip_jumps_to_two_seconds`, in `grey.rs`, which is expected to fail. `one_good_link_between_two_distant_regions`, in `grey.rs`, failed in one run of 75.
 It passed all its 500 once [leaders were judged by their oldest record](../a-return-under-load.md#a-congested-leader). Which change did that was not traced.
 Later changes redrew them, and seed 267 now runs as `a_distant_region_has_no_good_link_to_the_winner_of_a_second_election`, which is expected to fail.
-They have since been redrawn again. That seed no longer stalls, so it is back among the 500. Nothing was done about its cause, which no test now shows.
+They have since been redrawn again. That seed no longer stalls, so it is back among the 500. Seed 294 then showed its cause, and `crates/replication/tests/replicas/choosing.rs` tests the remedy.
 
 ## Cost
 

@@ -385,7 +385,9 @@ impl CertifierDriver {
         let head = self.tape.head();
         // A hub that hears no merger leader keeps copying, or it would stop each time that it
         // caught up.
-        let is_left_out = !folds.is_current() || folds.arrived() - folds.last_index() > GATED_FOLDS;
+        let is_left_out = !folds.is_current()
+            || folds.arrived() - folds.last_index() > GATED_FOLDS
+            || self.follower.should_look_afar(now);
         if (self.is_behind() || is_left_out) && !self.awaits_stripes(now, lane) {
             self.follower.tick(now, self.received(), head, effects);
         } else {
