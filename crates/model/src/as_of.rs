@@ -204,7 +204,7 @@ impl crate::Changes {
         self.with_header(|header| precedence.encode_into(header))
     }
 
-    /// What a plain write's request says, which [`Changes::with_as_of`] gave it.
+    /// What a plain write's request says, which [`crate::Changes::with_as_of`] gave it.
     pub fn as_of(&self) -> Option<AsOf> {
         let Precedence::Yields(mark) = self.precedence() else { return None };
         Some(AsOf { mark, is_time: self.is_by_time() })

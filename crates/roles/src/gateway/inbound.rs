@@ -173,6 +173,7 @@ impl Gateway {
     fn forget_log(&mut self, now: Instant) {
         let Self { calls, parts, .. } = self;
         parts.log.drop_unsent();
+        parts.log.forget_offers();
         calls.time_out_all(now, parts);
         calls.on_changes(now, parts.stores.forget_log(parts.region.view()), parts);
         parts.region.forget_log();

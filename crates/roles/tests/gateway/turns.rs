@@ -220,24 +220,44 @@ fn a_pipelined_read_that_names_no_hot_attribute_does_not_wait() {
     }
 }
 
+/// A reader has seen the slot at position 5, and has been given a pending value. Gives its link's condition.
+fn given_pending_values() -> (TurnHarness, Condition) {
+    let mut rig = TurnHarness::idle();
+    rig.hear(Message::Progress(progress(2, 5)));
+    let wanted = vec![(HOT.into(), Selection::only(["slot"]))];
+    rig.gateway.call(Call::read(wanted, At::Recent, true));
+    let asked = rig.gateway.tick().queries.remove(0);
+    let cells = vec![query::Cell::unmarked("slot", Position(5), Some(6.into()))];
+    let state = query::EntityState { cells, removed_at: None };
+    rig.gateway.answer(&asked, 5, found(&asked, &state, 0));
+    rig.hear(rig.metadata());
+    let (slot, value) = (Field::new(HOT, "slot"), Some(7.into()));
+    let pending = TurnSignal::Pending(vec![(slot.clone(), value.clone())]);
+    rig.signal(rig.requests[0].correlation_id, pending);
+
+    (rig, Condition::Test(slot, Test::Pending(value)))
+}
+
+#[test]
+fn a_link_takes_no_input_from_a_log_that_has_been_replaced() {
+    let (mut rig, link) = given_pending_values();
+    // A later fold at an earlier position shows that the hubs have been put back.
+    for lane in [0, 1].map(Lane) {
+        rig.hear_from(HUB.in_lane(lane), Message::Progress(progress(3, 4)));
+    }
+    rig.hear(Message::Progress(progress(4, 5)));
+    rig.hear(rig.metadata());
+    rig.gateway.call(transact(Transaction { conditions: vec![link], ..Default::default() }));
+    let sent = rig.gateway.tick();
+    assert_eq!((sent.queries.len(), sent.proposals.len()), (1, 0));
+}
+
 #[test]
 fn a_link_waits_for_no_store_if_its_readers_snapshot_has_all_of_its_inputs() {
     for (also_tested, pre_reads) in [("slot", 0), ("colour", 1)] {
-        let mut rig = TurnHarness::idle();
-        rig.hear(Message::Progress(progress(2, 5)));
-        let wanted = vec![(HOT.into(), Selection::only(["slot"]))];
-        rig.gateway.call(Call::read(wanted, At::Recent, true));
-        let asked = rig.gateway.tick().queries.remove(0);
-        let cells = vec![query::Cell::unmarked("slot", Position(5), Some(6.into()))];
-        let state = query::EntityState { cells, removed_at: None };
-        rig.gateway.answer(&asked, 5, found(&asked, &state, 0));
-        rig.hear(rig.metadata());
-        let (slot, value) = (Field::new(HOT, "slot"), Some(7.into()));
-        let pending = TurnSignal::Pending(vec![(slot.clone(), value.clone())]);
-        rig.signal(rig.requests[0].correlation_id, pending);
-
+        let (mut rig, link) = given_pending_values();
         let other = Condition::Test(Field::new(HOT, also_tested), Test::Present);
-        let conditions = vec![Condition::Test(slot, Test::Pending(value)), other];
+        let conditions = vec![link, other];
         rig.gateway.call(transact(Transaction { conditions, ..Default::default() }));
         let sent = rig.gateway.tick();
         assert_eq!((sent.queries.len(), sent.proposals.len()), (pre_reads, 1 - pre_reads));

@@ -97,6 +97,11 @@ impl Log {
         self.turns.offered.truncate(REMEMBERED_OFFERS);
     }
 
+    /// An offer's cells may be values that a replaced log has lost.
+    pub(crate) fn forget_offers(&mut self) {
+        self.turns.offered.clear();
+    }
+
     /// The newest offer in this queue that no link has followed yet.
     pub(crate) fn take_offer(&mut self, wait_queue: WaitQueueId) -> Option<Offer> {
         let at = self.turns.offered.iter().position(|it| it.wait_queue == wait_queue)?;
