@@ -7,7 +7,7 @@ Edits that only follow a new field or constructor are left out. No older test of
 
 | test | what it no longer asks |
 |---|---|
-| `nor_while_a_lost_batch_could_yet_arrive` | It failed once a held-back batch got a block. It now drops the stripes' reports, which brings back the case that it was written for, with the same assertions. The case with a block, which is now the usual one, is not tested there, and no record says which assertion failed. |
+| `nor_while_a_lost_batch_could_yet_arrive` | It failed once a held-back batch got a block. It now drops the stripes' reports, which brings back the case that it was written for, with the same assertions. The case with a block, which is now the usual one, is not tested there. The old story was run again afterwards. It fails because the oracle takes the lost block 4 for the true one, though no disk has it, and so objects when another region copies the new block 4. Every disk is the same in both stories once west has been put back, so that is a limit of the oracle. |
 | `a_reader_who_vanishes_is_passed_over…` | The turn lapses after 250 ms, and not 100. The shorter timeout was deleted on purpose. |
 | `the_values_of_a_caller_who_never_asked…` | The next caller is released within 700 ms, and not at once. A failed value must still not be shown. |
 | `the_peak_on_eleven_machines…`, renamed, and `a_load_is_split_no_further_once_it_fits` | The peak gets 12 or 13 machines where it got 11. The numbers of stripes, shards and gateways are not checked. |
