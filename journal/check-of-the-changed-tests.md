@@ -18,7 +18,7 @@ Edits that only follow a new field or constructor are left out. No older test of
 
 These were written after 3f7af937, and then weakened:
 
-- `noisy_chains` pools three seeds, because one region had 26.5% of the commits on seed 1 and the limit is 28%.
+- `noisy_chains` pooled three seeds for a while, because one region had 26.5% of the commits on seed 1 and the limit is 28%. The limit holds for each seed again, and all three pass. Later changes redrew the seeds, and none of them was a fix for that share.
 - `test_shedding.py` lost its case of a refusal for another resource, and repeats its check of the marks until that passes.
 - `test_closed_regions.py` no longer limits how many sends follow the one that is served.
 - The Kafka fault test keeps its faults and limits, but its expected states now come from the Python library's own `apply`. Its move to Kafka 4.2.2 is sound, since [the broker's bug](bugs/kafka-leaves-a-transaction-open.md) was shown without our code.

@@ -38,8 +38,6 @@ fn assert_most_commit(seed: u64) -> [u64; 3] {
     busiest.get()
 }
 
-/// Regions share a container's time, and a seed may give one region the slower machines. So their
-/// shares of the commits are taken over several seeds.
 #[test]
 fn chains_on_stalling_machines_commit_most_of_a_storm_and_share_it_among_the_regions() {
     let runs = thread::scope(|scope| {
@@ -47,6 +45,6 @@ fn chains_on_stalling_machines_commit_most_of_a_storm_and_share_it_among_the_reg
             .map(|seed| scope.spawn(move || assert_most_commit(seed)))
             .map(|it| it.join().unwrap())
     });
-    let commits = [0, 1, 2].map(|region| runs.iter().map(|run| run[region]).sum());
-    assert!(ContentionResult::shares(commits).iter().all(|share| *share >= 0.28), "{runs:?}");
+    let shares = runs.map(ContentionResult::shares);
+    assert!(shares.iter().flatten().all(|share| *share >= 0.28), "unfair shares: {shares:?}");
 }
