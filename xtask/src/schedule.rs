@@ -7,7 +7,7 @@ use std::thread;
 use std::time::{Duration, Instant};
 
 use crate::machine::{cores, keep_to_shares};
-use crate::shell::NOT_RUN;
+use crate::shell::{FAILURES, NOT_RUN};
 
 /// With fewer cores, the jobs of a stage take turns, and each has the whole machine.
 const CORES_OF_A_LARGE_MACHINE: usize = 24;
@@ -44,6 +44,9 @@ pub(crate) fn passes(stages: &[Stage<'_>]) -> bool {
         outcomes.extend(checks.into_iter().chain((stages.len() > 1).then_some(total)));
     }
     outcomes.push(sum_up("all".into(), &outcomes, started));
+    for failure in FAILURES.lock().expect("every check has ended").iter() {
+        eprintln!("== a command that failed ended with:\n{failure}");
+    }
     for Outcome { name, passed, took } in &outcomes {
         eprintln!("== {name} {} in {took:.0?}", if *passed { "passed" } else { "FAILED" });
     }

@@ -49,8 +49,23 @@ pub(crate) fn succeeds(command: &mut Command) -> bool {
     let words = [command.get_program()].into_iter().chain(command.get_args());
     let line = words.map(|word| word.to_string_lossy()).collect::<Vec<_>>().join(" ");
     let verdict = if passed { "passed" } else { "FAILED" };
-    eprintln!("{printed}-- {verdict} in {:.0?}: {line}", started.elapsed());
+    let report = format!("{printed}-- {verdict} in {:.0?}: {line}", started.elapsed());
+    eprintln!("{report}");
+    if !passed {
+        FAILURES.lock().expect("nothing panics under this lock").push(last_lines(&report));
+    }
     passed
+}
+
+/// The end of what each failed command printed. The summary repeats it, since a long log is often cut to its end.
+pub(crate) static FAILURES: Mutex<Vec<String>> = Mutex::new(Vec::new());
+
+fn last_lines(report: &str) -> String {
+    const LINES: usize = 80;
+    const COLUMNS: usize = 200;
+    let skipped = report.lines().count().saturating_sub(LINES);
+    let lines = report.lines().skip(skipped).map(|line| line.chars().take(COLUMNS).collect());
+    lines.collect::<Vec<String>>().join("\n")
 }
 
 fn prepare(command: &mut Command) -> &mut Command {
