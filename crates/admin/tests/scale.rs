@@ -128,6 +128,7 @@ fn status(cluster: &Cluster, index: usize, count: u64) -> NodeStatus {
             certified: mark,
             entries: EntryCounts::unbroken(mark.position),
             backlog: 0,
+            merges: Vec::new(),
             round_trips: Vec::new(),
             relayed: Vec::new(),
             disk_pressure,

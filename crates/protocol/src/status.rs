@@ -7,8 +7,8 @@ use std::time::Duration;
 use meridian_flow::{Resource, ResourceStatus};
 use meridian_model::cluster::Version;
 use meridian_model::{
-    BlockId, EntryCounts, Epoch, Index, Key, LogHistory, LogTime, Name, Peer, Position, Stripe,
-    Timeline,
+    BlockId, EntryCounts, Epoch, Index, Key, LogHistory, LogTime, Name, Peer, Position, Region,
+    Stripe, Timeline,
 };
 use serde::{Deserialize, Serialize};
 
@@ -93,6 +93,9 @@ pub struct HubStatus {
     pub history: Arc<LogHistory>,
     /// Entries of this region's log that are sealed but have no position yet.
     pub backlog: u64,
+    /// Each region's backlog that this hub is folding, as the merger's leader.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub merges: Vec<MergeStatus>,
     /// To each region; `None` if it cannot be reached.
     pub round_trips: Vec<Option<Duration>>,
     /// The peers abroad that it reaches through other replicas, since its link is broken or slow.
@@ -105,6 +108,18 @@ pub struct HubStatus {
     pub time_ahead: Option<meridian_model::Date>,
     /// How far its date is, at the least, from a quorum's. `None` if it hears no quorum.
     pub clock_skew: Option<Duration>,
+}
+
+/// What sets the pace at which a region's backlog is folded.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub struct MergeStatus {
+    pub region: Region,
+    /// The rate that is allowed, as a multiple of the one at which the backlog was written.
+    pub speed: f64,
+    /// The blocks that the other regions are ready for, and that wait only for that rate.
+    pub ready_blocks: u64,
+    /// The rate falls while live calls queue for longer than this.
+    pub yields_at: Duration,
 }
 
 /// The configuration that the global log has, as of the last fold that a hub knows to be committed.

@@ -56,6 +56,7 @@ fn status(peer: Peer, epoch: Epoch, leader: Peer) -> Option<(Peer, Status)> {
             blocks: (0..3).map(Region).map(block).collect(),
             certified: mark,
             backlog: 0,
+            merges: Vec::new(),
             round_trips: Vec::new(),
             relayed: Vec::new(),
             disk_pressure,

@@ -65,9 +65,23 @@ impl CatchUpCredit {
         Self { capacity, per_s, paid_at, spent, next_round: now, time, written }
     }
 
-    /// The part of live calls' queue that does not count against a backlog, where `usual` stands without one.
+    /// The queue that a backlog may cause for live calls, where `usual` stands without one.
+    pub fn yields_at(usual: Duration) -> Duration {
+        usual.scaled(TIMES_USUAL).max(LIVE_QUEUE)
+    }
+
+    /// The part of live calls' queue that does not count against a backlog.
     pub fn excused(usual: Duration) -> Duration {
-        usual.scaled(TIMES_USUAL).saturating_sub(LIVE_QUEUE)
+        Self::yields_at(usual) - LIVE_QUEUE
+    }
+
+    /// Its rate, as a multiple of the one at which the last few records were written.
+    pub fn speed(&self) -> f64 {
+        self.per_s / self.written_per_s().max(1.0)
+    }
+
+    fn written_per_s(&self) -> f64 {
+        self.written.0 / self.written.1.max(ROUND).as_secs_f64()
     }
 
     /// Call it with each report from the receivers. `busy` is the share of their time that applying
@@ -79,7 +93,7 @@ impl CatchUpCredit {
         self.next_round = now.next_beat(ROUND);
         let done = self.spent.take(now, queue).done;
         self.capacity.renew(Usage::new(done.into(), busy / MOST_BUSY, queue), LEAST_BYTES_PER_S);
-        let written_per_s = self.written.0 / self.written.1.max(ROUND).as_secs_f64();
+        let written_per_s = self.written_per_s();
         let speed = if is_awaited { SLOWEST_AWAITED } else { SLOWEST };
         let (usable, least) = (self.capacity.usable(), speed * written_per_s);
         let most = LEAST_BYTES_PER_S.max(FASTEST * written_per_s);

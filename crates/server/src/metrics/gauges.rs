@@ -7,7 +7,7 @@ use std::time::{Duration, UNIX_EPOCH};
 use meridian_flow::{Resource, ResourceStatus};
 use meridian_model::Peer;
 use meridian_model::cluster::RoleName;
-use meridian_protocol::status::{DedupStatus, Hotspot, Status, Undecided};
+use meridian_protocol::status::{DedupStatus, Hotspot, MergeStatus, Status, Undecided};
 use prometheus_client::metrics::counter::Counter;
 use prometheus_client::metrics::family::Family;
 use prometheus_client::metrics::gauge::Gauge;
@@ -123,6 +123,7 @@ impl Gauges {
         }
         if let Status::Hub(hub) = status {
             hub.hottest.iter().for_each(|spot| self.describe_hotspot(&role, spot));
+            hub.merges.iter().for_each(|merge| self.describe_merge(&role, merge));
             hub.resources.iter().for_each(|resource| self.describe_resource(&role, resource));
         }
         status.ids().into_iter().for_each(|ids| self.describe_dedup(&role, ids));
@@ -134,6 +135,17 @@ impl Gauges {
             set("group_committed", "The last committed record", group.committed.0);
             set("group_trimmed", "The last trimmed record", group.base.0);
         }
+    }
+
+    fn describe_merge(&mut self, role: &Labels, merge: &MergeStatus) {
+        let labels = [role, &[("origin", merge.region.0.to_string())][..]].concat();
+        let mut set = |name, help, value| self.set(name, help, &labels, value);
+        let help = "How many times faster than it was written a backlog may be merged";
+        set("merge_speed_ratio", help, merge.speed);
+        let help = "Blocks of a backlog that have been shipped, and wait to be merged";
+        set("merge_ready_blocks", help, merge.ready_blocks as f64);
+        let help = "The queue for live calls beyond which a merge slows down";
+        set("merge_yields_at_seconds", help, merge.yields_at.as_secs_f64());
     }
 
     fn describe_resource(&mut self, role: &Labels, status: &ResourceStatus) {
