@@ -1,8 +1,9 @@
 //! Writes a backlog to a disk in portions, so that live writes never queue behind much of it.
 //!
 //! A backlog arrives as fast as its link carries it, and waits here. One portion is written at a
-//! time, and the next only once that is synced. A portion is as large as the disk's quickest syncs
-//! show that it can be. The slow ones say little, since a machine that is paused has them at any size.
+//! time, and the next only once that is synced. A portion is as large as it can be while some of its
+//! syncs take little longer than a single record's usually does. So neither pauses nor a thread that is
+//! always late make it smaller, since they delay a sync of any size.
 //! See `journal/a-backlog-in-portions.md`.
 
 use std::time::Duration;
@@ -10,8 +11,11 @@ use std::time::Duration;
 use bytes::Bytes;
 use meridian_model::{Index, Instant};
 
-/// A sync is quick if it takes no more than this beyond one and a half times the quickest.
+/// A sync is quick if it takes no more than this beyond five quarters of a single record's.
 const ALLOWANCE: Duration = Duration::from_millis(3);
+/// One portion in so many is a single record. The median of the last few of those is their usual time.
+const PROBE_EVERY: usize = 8;
+const PROBES: usize = 5;
 /// A portion grows by the first part of its size after a quick sync, and shrinks by the second after
 /// a slow one. So it grows for as long as about one sync in five is quick.
 const GROWS_BY: usize = 8;
@@ -26,8 +30,9 @@ pub(crate) struct Portions {
     /// A portion ends with the record that takes it to this size.
     portion_bytes: usize,
     syncing: Option<SyncingPortion>,
-    /// The quickest sync since the last portion of only one record.
-    quickest: Duration,
+    /// How long the last portions of a single record took, and how many others have come since.
+    probes: [Duration; PROBES],
+    since_probe: usize,
 }
 
 #[derive(Debug)]
@@ -66,7 +71,8 @@ impl Portions {
     /// The next portion, for a tape that ends at `head`. It must be [due](Self::is_due).
     pub(crate) fn take(&mut self, now: Instant, head: Index) -> Vec<Bytes> {
         let (mut records, mut bytes) = (0, 0);
-        while records < self.waiting.len() && bytes < self.portion_bytes.max(1) {
+        let size = if self.since_probe + 1 < PROBE_EVERY { self.portion_bytes } else { 0 };
+        while records < self.waiting.len() && bytes < size.max(1) {
             (records, bytes) = (records + 1, bytes + self.waiting[records].len());
         }
         self.waiting_bytes -= bytes;
@@ -77,13 +83,54 @@ impl Portions {
     }
 
     fn resize(&mut self, took: Duration, synced: &SyncingPortion) {
-        // A disk that has become slower at any size is measured afresh once the portions have shrunk.
-        self.quickest = if synced.records == 1 { took } else { self.quickest.min(took) };
-        let size = self.portion_bytes;
-        self.portion_bytes = if took <= self.quickest * 3 / 2 + ALLOWANCE {
+        self.since_probe += 1;
+        if synced.records == 1 {
+            self.probes.rotate_right(1);
+            (self.probes[0], self.since_probe) = (took, 0);
+        }
+        let (mut probes, size) = (self.probes, self.portion_bytes);
+        let usual = *probes.select_nth_unstable(PROBES / 2).1;
+        self.portion_bytes = if took <= usual * 5 / 4 + ALLOWANCE {
             size.max(synced.bytes + synced.bytes / GROWS_BY).min(MOST_BYTES)
         } else {
             size - size / SHRINKS_BY
         };
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const RECORD_BYTES: usize = 12_000;
+
+    /// The mean size of the last hundred of 400 portions, in records. `took` has a sync's number and size.
+    fn records_in_a_portion(took: impl Fn(u64, u64) -> Duration) -> u64 {
+        let (mut portions, mut now, mut heads) =
+            (Portions::default(), Instant::ZERO, vec![Index(0)]);
+        portions.extend(vec![Bytes::from_static(&[0; RECORD_BYTES]); 40_000]);
+        for nth in 0..400 {
+            let head = heads[heads.len() - 1];
+            let records = portions.take(now, head).len() as u64;
+            now = now + took(nth, records);
+            portions.on_synced(now, head + records);
+            heads.push(head + records);
+        }
+        (heads[400] - heads[300]) / 100
+    }
+
+    /// As on a thread that is busy and waits for its core: hardly any sync is seen to end at once.
+    #[test]
+    fn delays_that_do_not_depend_on_the_size_leave_portions_large() {
+        let late_ms = |nth| [1, 9, 14, 7, 22, 12, 38, 8, 16, 11, 27, 6, 13][nth as usize % 13];
+        let took = |nth, records| Duration::from_micros(1_000 * late_ms(nth) + 40 * records);
+        assert!(records_in_a_portion(took) > 60);
+    }
+
+    #[test]
+    fn a_slow_disk_gets_small_portions_though_it_also_pauses() {
+        let pause_ms = |nth| if nth % 7 == 0 { 500 } else { 0 };
+        let took = |nth, records| Duration::from_millis(pause_ms(nth) + 5 * records);
+        assert!(records_in_a_portion(took) <= 2);
     }
 }
