@@ -19,6 +19,8 @@ use meridian_protocol::disk::{TapeId, TapeLoad, TapeReader, TapeRecord};
 pub(crate) const CHUNKS: usize = 24;
 /// How many of those may be loading. Further readers wait for one to finish.
 const LOADS: usize = 8;
+/// A chunk that nobody waits for yet is loaded only while fewer than this are loading.
+const EARLY_LOADS: usize = LOADS / 2;
 
 #[derive(Clone)]
 struct ReadAheadChunk {
@@ -58,20 +60,35 @@ impl ReadAhead {
     }
 
     /// Whether the first of these synced records is in memory. If not, ask again at the next tick.
+    /// If so, the chunk after its own is loaded meanwhile, or a reader would stop at the end of each.
     pub(crate) fn load(&self, range: RangeInclusive<Index>) -> bool {
-        let first = *range.start();
-        if self.chunks.borrow().iter().any(|chunk| chunk.holds(first)) {
+        let (first, last) = range.into_inner();
+        if let Some(next) = self.end_of_chunk(first) {
+            if next <= last && self.end_of_chunk(next).is_none() {
+                self.start_load(next..=last, EARLY_LOADS);
+            }
             return true;
         }
         let is_own = |load: &TapeLoad| *load.range.start() == first;
         // Its own is kept last, so that a large record of another reader's cannot push it out.
         self.keep_finished(|load| !is_own(load));
-        if self.loads.borrow().len() < LOADS && !self.loads.borrow().iter().any(is_own) {
+        self.start_load(first..=last, LOADS);
+        self.keep_finished(is_own)
+    }
+
+    /// If the record is in memory.
+    fn end_of_chunk(&self, index: Index) -> Option<Index> {
+        self.chunks.borrow().iter().rfind(|chunk| chunk.holds(index)).map(ReadAheadChunk::end)
+    }
+
+    /// Unless it has been started, or `most` others have.
+    fn start_load(&self, range: RangeInclusive<Index>, most: usize) {
+        let mut loads = self.loads.borrow_mut();
+        if loads.len() < most && !loads.iter().any(|load| load.range.start() == range.start()) {
             let load = TapeLoad::new(self.tape, range, self.chunk_bytes);
-            self.loads.borrow_mut().push(load.clone());
+            loads.push(load.clone());
             self.reader.load(load);
         }
-        self.keep_finished(is_own)
     }
 
     /// Calls `look` with a non-empty prefix of the synced records in `range`.
@@ -199,6 +216,17 @@ mod tests {
         assert_eq!(disk.finish_loads(), 1);
         assert!(reader.load(at(7)));
         assert_eq!(reader.read(at(7), |records| records[0].data.len()), 7);
+    }
+
+    #[test]
+    fn the_next_chunk_is_loaded_while_one_is_read() {
+        let (disk, reader) = hosted();
+        assert!(!reader.load(Index(1)..=Index(9)));
+        for first in (1..=9).map(Index) {
+            disk.finish_loads();
+            // Once to see whether a message is due, and once to see when the next is.
+            assert!((0..2).all(|_| reader.load(first..=Index(9))), "it waited for {first:?}");
+        }
     }
 
     #[test]
