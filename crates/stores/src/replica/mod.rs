@@ -66,8 +66,9 @@ const REPORT_EVERY: Duration = Duration::from_secs(1);
 /// How soon a compaction that could not read a file is tried again, if no save prompts it.
 const RETRY_COMPACTION_AFTER: Duration = Duration::from_secs(30);
 
-/// What one job applies, so that a store that is catching up still moves in small steps.
-const APPLY_BYTES: usize = 256 << 10;
+/// The most that one job applies, so that a store that is catching up still moves in small steps. On a
+/// crowded machine, getting the next job to a thread takes about as long as applying this much.
+const APPLY_BYTES: usize = 1 << 20;
 const APPLY_RECORDS: usize = 1_024;
 
 /// The publisher's window keeps the queue well below this. Records past it are requested again.

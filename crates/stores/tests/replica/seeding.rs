@@ -719,7 +719,7 @@ fn sql_is_shown_a_seeded_copy_that_cannot_keep_up() {
     let (text, mut was_shown, mut seeded_for) = ("x".repeat(64 << 10), false, 0);
     // It applies about half of what is written.
     while seeded_for < 10 {
-        for _ in 0..8 {
+        for _ in 0..32 {
             let write = crate::common::set("large", "text", ValueRef::String(&text));
             world.fold(None, vec![crate::common::entry(world.feed.position.next(), vec![write])]);
         }
