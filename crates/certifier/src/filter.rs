@@ -10,11 +10,13 @@ use meridian_log::ProposalBatch;
 use meridian_model::{KeyHash, Position, Stripe, UnorderedMap};
 use meridian_protocol::planted::Bug;
 
-/// The hashes in one generation. Two cover about a second at 250,000 writes a second. A transaction
-/// with an older snapshot asks the screens.
+/// The hashes in one generation, for every few stripes. A transaction with a snapshot from before the
+/// last two asks the screens. They cover over half a second even while a backlog is being merged.
 const GENERATION: usize = 200_000;
-/// The memory of both generations, in tables that are at least three quarters full.
-pub const FILTER_BYTES: usize = 2 * GENERATION * 24;
+const FEW_STRIPES: usize = 3;
+const LARGEST_GENERATION: usize = 4 * GENERATION;
+/// The most memory of both generations, in tables that are at least three quarters full.
+pub const FILTER_BYTES: usize = 2 * LARGEST_GENERATION * 24;
 
 #[derive(Debug, Default)]
 struct FilterGeneration {
@@ -27,13 +29,19 @@ struct FilterGeneration {
 pub struct WriteFilter {
     /// The newer one first.
     generations: [FilterGeneration; 2],
+    generation_size: usize,
     /// For each stripe: the filter has every write after this position, in the folds added so far.
     knows_after: Vec<Position>,
 }
 
 impl WriteFilter {
     pub fn new(stripes: usize) -> Self {
-        Self { generations: Default::default(), knows_after: vec![Position::ZERO; stripes] }
+        let parts = stripes.div_ceil(FEW_STRIPES).next_power_of_two();
+        Self {
+            generations: Default::default(),
+            generation_size: LARGEST_GENERATION.min(parts * GENERATION),
+            knows_after: vec![Position::ZERO; stripes],
+        }
     }
 
     /// Adds the next fold, which need not be committed. If it is replaced, it leaves only false
@@ -64,7 +72,7 @@ impl WriteFilter {
     }
 
     fn insert(&mut self, key: KeyHash, position: Position) {
-        if self.generations[0].last_writes.len() == GENERATION {
+        if self.generations[0].last_writes.len() == self.generation_size {
             self.skip_through(self.generations[1].through);
             self.generations.swap(0, 1);
             self.generations[0].last_writes.clear();
@@ -127,6 +135,13 @@ mod tests {
         filter.add_fold(&fold(20, [7].into_iter(), true));
         filter.add_fold(&fold(10, [8, 7].into_iter(), true));
         assert!(asks(&filter, 7, 10) && asks(&filter, 8, 9));
+    }
+
+    #[test]
+    fn a_large_clusters_covers_a_second_of_a_merge() {
+        let (mut filter, writes) = (WriteFilter::new(10), 1_000_000);
+        filter.add_fold(&fold(1, 1..=writes, true));
+        assert!(!asks(&filter, 0, 0));
     }
 
     #[test]
