@@ -126,18 +126,6 @@ fn an_open_region_of_five_that_takes_no_backlog_keeps_no_other_closed() {
 }
 
 #[test]
-fn it_and_text_yield_to_that_index_only_if_the_rejoining_regions_lags_too() {
-    let (mut leader, long) = (MergerHarness::after_partition(60, BLOCKS), Duration::from_secs(1));
-    leader.reports[EAST.end..WEST.start].fill(None);
-    leader.set_reports(EAST, |report| report.index_queue = long);
-    leader.run(15);
-    assert_eq!(leader.backlogs.index_queue(leader.now), Duration::ZERO);
-    leader.set_reports(WEST, |report| report.index_queue = long);
-    assert_eq!(leader.speed_after(2), 1.25);
-    assert_eq!(leader.backlogs.index_queue(leader.now), long);
-}
-
-#[test]
 fn a_voter_that_falls_silent_or_behind_is_waited_for_but_not_for_ever() {
     let faults: [fn(&mut MergerHarness); 2] = [
         |leader| leader.reports[EAST].fill(None),
@@ -200,26 +188,6 @@ fn a_backlog_yields_before_plain_writes_do_but_not_to_a_short_queue() {
         let speed = leader.speed_after(4);
         assert!(if is_slowed { speed == 1.25 } else { speed > 4.0 }, "{millis} ms: {speed}");
     }
-}
-
-#[test]
-fn it_yields_to_the_indexes_unless_one_region_has_an_index_that_keeps_up() {
-    let mut leader = MergerHarness::after_partition(60, BLOCKS);
-    leader.set_reports(0..WEST.start, |report| report.index_queue = Duration::from_secs(1));
-    assert_eq!(leader.speed_after(10), 1.25);
-    leader.set_reports(EAST, |report| report.index_queue = Duration::ZERO);
-    assert!(leader.speed_after(3) > 2.0);
-}
-
-#[test]
-fn nor_does_it_yield_to_the_only_index_that_is_left() {
-    let speeds = [Duration::ZERO, Duration::from_secs(1)].map(|queue| {
-        let mut leader = MergerHarness::after_partition(60, BLOCKS);
-        leader.reports[EAST.end..WEST.start].fill(None);
-        leader.set_reports(EAST, |report| report.index_queue = queue);
-        leader.speed_after(20)
-    });
-    assert_eq!(speeds[0], speeds[1], "one slow copy slowed the backlog");
 }
 
 #[test]

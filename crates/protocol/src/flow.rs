@@ -25,7 +25,7 @@ pub enum FlowMessage {
 }
 
 /// One hub's view of its region.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct RegionFlow {
     pub is_open: bool,
     pub cores: CoresUsage,

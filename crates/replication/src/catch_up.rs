@@ -75,9 +75,9 @@ impl CatchUpCredit {
         Self::yields_at(usual) - LIVE_QUEUE
     }
 
-    /// Its rate, as a multiple of the one at which the last few records were written.
+    /// Its rate, as a multiple of the one at which the last few records were written. Zero before any.
     pub fn speed(&self) -> f64 {
-        self.per_s / self.written_per_s().max(1.0)
+        if self.written.0 > 0.0 { self.per_s / self.written_per_s() } else { 0.0 }
     }
 
     fn written_per_s(&self) -> f64 {

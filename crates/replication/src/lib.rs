@@ -23,7 +23,6 @@ mod read_ahead;
 mod retention;
 mod router;
 mod silence;
-mod standing_queues;
 mod tape;
 mod vouching;
 
@@ -44,7 +43,6 @@ pub use publisher::{Publisher, RecordSource};
 pub use retention::Retention;
 pub use router::{Router, StandbyRouter, spares};
 pub use silence::SilenceDetector;
-pub use standing_queues::StandingQueues;
 pub use tape::{CommittedTape, Tape};
 pub use vouching::{Waiver, addressees_of_word, awaiting_word, waivers};
 

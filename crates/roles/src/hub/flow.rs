@@ -21,9 +21,13 @@ use super::log_usage::LogUsage;
 const REPORT_LIFE: Duration = Duration::from_millis(600);
 /// A store is silent while it reopens, as it does when its disk runs out.
 const NO_ROOM_LIFE: Duration = Duration::from_secs(3);
+/// Only searches wait for an index, so its queue counts against a backlog only beyond this.
+const INDEX_QUEUE: Duration = Duration::from_millis(100);
 
 /// The latest word of each sender, and when it came.
 type Reports<K, T> = BTreeMap<K, (Instant, T)>;
+type HubReport<'a> = (&'a Peer, &'a (Instant, RegionFlow));
+type Copies = Vec<(Peer, Usage)>;
 
 pub(super) struct FlowControl {
     home: Region,
@@ -34,7 +38,7 @@ pub(super) struct FlowControl {
     demands: Reports<u16, Demand>,
     hubs: Reports<Peer, RegionFlow>,
     /// What each hub has seen of its region's stores and stripe replicas.
-    copies: Reports<Peer, Vec<(Peer, Usage)>>,
+    copies: Reports<Peer, Copies>,
     /// Of this region's gateways and stripe replicas.
     queues: BTreeMap<Peer, StandingQueue>,
     kv: BestCopies,
@@ -144,24 +148,14 @@ impl FlowControl {
                 Some(Usage { busy: each.clone().map(|it| it.busy).max()?, ..median(each)? })
             })
         };
-        // A hub lists no copies if its stores have one shard each, or if it runs release 0.3.0. Each
-        // region's store then counts as one shard, and its stripes as one stripe.
-        let listed = open.iter().map(|(hub, _)| Some((**hub, &self.copies.get(hub)?.1)));
-        let listed: Option<Vec<_>> = listed.collect();
-        let candidates = |store, whole: fn(&RegionFlow) -> Option<Usage>| match &listed {
-            Some(listed) => Vec::from_iter(listed.iter().flat_map(|&(hub, copies)| {
-                shards_of(store, copies.iter().copied())
-                    .into_iter()
-                    .map(move |(shard, usage)| (shard, hub, usage))
-            })),
-            None => Vec::from_iter(
-                open.iter().filter_map(|(hub, (_, it))| Some((Shard(0), **hub, whole(it)?))),
-            ),
-        };
-        let kv = self.kv.slowest_shard(candidates(StoreKind::Kv, |it| it.kv));
-        let index = self.index.slowest_shard(candidates(StoreKind::Index, |it| it.index));
-        let stripe_queue =
-            listed.map(|all| slowest_stripe(all.into_iter().flat_map(|it| it.1).copied()));
+        // One region cannot tell a slow index from too much text, so those that are rejoining join it.
+        let is_alone = regions().count() == 1;
+        let all = Vec::from_iter(self.hubs.iter().filter(|(_, (_, it))| it.is_open || is_alone));
+        let kv = self.candidates(&open, StoreKind::Kv, |it| it.kv);
+        let index = self.candidates(&all, StoreKind::Index, |it| it.index);
+        let stripe_queue = (self.listed(&open))
+            .map(|all| slowest_stripe(all.into_iter().flat_map(|it| it.1).copied()));
+        let (kv, index) = (self.kv.slowest_shard(kv), self.index.slowest_shard(index));
         // Every hub of a region hears from all of its gateways, unless some link is broken.
         let fullest = regions().filter_map(|hubs| {
             hubs.iter().map(|(_, (_, it))| &it.cores).max_by_key(|it| it.total().done)
@@ -189,6 +183,30 @@ impl FlowControl {
         self.allocator.allocate(usage, &home, &abroad)
     }
 
+    /// Each hub's copies. A hub lists none if its stores have one shard each, or if it runs release 0.3.0.
+    /// Each region's store then counts as one shard, and its stripes as one stripe.
+    fn listed(&self, hubs: &[HubReport<'_>]) -> Option<Vec<(Peer, &Copies)>> {
+        hubs.iter().map(|(hub, _)| Some((**hub, &self.copies.get(hub)?.1))).collect()
+    }
+
+    /// The usage of each of a store's shards, as each of these hubs has reported it.
+    fn candidates(
+        &self,
+        hubs: &[HubReport<'_>],
+        store: StoreKind,
+        whole: fn(&RegionFlow) -> Option<Usage>,
+    ) -> Vec<(Shard, Peer, Usage)> {
+        let Some(listed) = self.listed(hubs) else {
+            let as_one = |(hub, (_, it)): &HubReport<'_>| Some((Shard(0), **hub, whole(it)?));
+            return hubs.iter().filter_map(as_one).collect();
+        };
+        let of_hub = |(hub, copies): (Peer, &Copies)| {
+            let shards = shards_of(store, copies.iter().copied());
+            shards.into_iter().map(move |(shard, usage)| (shard, hub, usage))
+        };
+        listed.into_iter().flat_map(of_hub).collect()
+    }
+
     /// Whether every copy of some shard is short of room. Writes must then stop while those can still
     /// apply what is on its way, or no query of that shard could be answered.
     pub(super) fn has_full_shard(&self, cluster: &Cluster) -> bool {
@@ -211,10 +229,12 @@ impl FlowControl {
         self.allocator.status(Shared::KvApply).usage.busy_share()
     }
 
-    /// The longest queue that a transaction meets. A slow machine that calls go round has no part in it.
+    /// The longest queue that a live call meets. A slow machine that calls go round has no part in it.
     pub(super) fn live_queue(&self) -> Duration {
+        let queue = |stage| self.allocator.status(stage).usage.queue;
+        let at_index = queue(Shared::IndexApply).saturating_sub(INDEX_QUEUE);
         let stages = [Shared::Cores, Shared::Hubs, Shared::Stripes, Shared::KvApply];
-        stages.map(|it| self.allocator.status(it).usage.queue).into_iter().max().unwrap_or_default()
+        stages.map(queue).into_iter().fold(at_index, Duration::max)
     }
 
     pub(super) fn status(&self) -> Vec<ResourceStatus> {
@@ -238,3 +258,6 @@ fn median(all: impl Iterator<Item = Usage>) -> Option<Usage> {
         queue: all.select_nth_unstable_by_key(middle, |it| it.queue).1.queue,
     })
 }
+
+#[cfg(test)]
+mod tests;

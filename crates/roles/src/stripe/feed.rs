@@ -9,16 +9,14 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use meridian_flow::Usage;
-use meridian_model::{
-    Buckets, Cluster, FoldNumber, Index, Instant, Peer, Region, Shard, StoreKind,
-};
+use meridian_model::{Buckets, Cluster, FoldNumber, Index, Instant, Peer, Region, StoreKind};
 use meridian_protocol::disk::TapeId;
 use meridian_protocol::timing::{BEAT, HEARTBEAT};
 use meridian_protocol::{Effect, FlowMessage, Message, SendTo, TapeMessage};
 use meridian_replication::{CommittedTape, Publisher, RecordSource};
 
-use super::RegionBatches;
 use super::splice::splice;
+use super::{ADVANCE_BYTES, RegionBatches};
 use crate::hubs_of;
 
 /// The records that were made last are kept, for the stores that are a little behind their first reader.
@@ -98,19 +96,6 @@ impl Feed {
             effects.send(hub, Message::Flow(FlowMessage::Stores(all.clone())));
         }
     }
-
-    pub(super) fn index_queues(&self) -> Box<[(Shard, Duration)]> {
-        let of_index = |(store, queue)| match store {
-            Peer::Store { kind: StoreKind::Index, shard, .. } => Some((shard, queue)),
-            _ => None,
-        };
-        self.serving_queues().filter_map(of_index).collect()
-    }
-
-    /// A copy that is still being built is far behind, and must slow nobody.
-    fn serving_queues(&self) -> impl Iterator<Item = (Peer, Duration)> {
-        self.publisher.queues().filter(|(store, _)| self.cluster.is_serving(*store))
-    }
 }
 
 fn is_urgent(reader: Peer) -> bool {
@@ -131,6 +116,10 @@ struct FeedSource<'a> {
 impl RecordSource for FeedSource<'_> {
     fn extent(&self) -> (Index, Index) {
         (self.base.into(), self.fed.into())
+    }
+
+    fn growth_bytes(&self) -> usize {
+        ADVANCE_BYTES as usize
     }
 
     /// Transactions read the key-value store. The others are fed less often, and so more cheaply,
