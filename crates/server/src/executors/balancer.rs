@@ -23,18 +23,24 @@ const WINDOW: Duration = Duration::from_millis(100);
 /// moving average in which each window has this weight, so that one busy window changes nothing.
 const FULL: f64 = 0.85;
 const WEIGHT: f64 = 0.3;
-/// The thread that the roles share gives some of them up when it is this busy.
-const ROLES_SPLIT_AT: f64 = 0.6;
-/// A gateway alone can be busier, since its work comes in small pieces.
-const SESSIONS_SPLIT_AT: f64 = 0.75;
-/// A thread takes work back when it and the other together have been this much less busy than that,
-/// for so many windows in a row.
-const MARGIN: f64 = 0.1;
+/// For the thread that a worker's roles share.
+const ROLES: Thresholds = Thresholds { split_at: 0.6, join_below: 0.5 };
+/// A gateway alone can be busier, since its work comes in small pieces. Lending its sessions adds a
+/// fifth to that work, so two threads whose loads add up to `join_below` fit well into one.
+const SESSIONS: Thresholds = Thresholds { split_at: 0.75, join_below: 0.78 };
 const CALM_WINDOWS: u32 = 30;
+
+struct Thresholds {
+    /// A thread gives up work when it is this busy.
+    split_at: f64,
+    /// It takes that back when it and the other together have been less busy than this, for
+    /// [`CALM_WINDOWS`] in a row.
+    join_below: f64,
+}
 
 /// Spreads the work of one thread over some others, which come into use in a fixed order.
 struct Balancer {
-    split_at: f64,
+    thresholds: Thresholds,
     /// How many of the other threads are in use.
     apart: usize,
     /// The average load of the first thread, and of the last that is in use, since `apart` changed.
@@ -44,8 +50,8 @@ struct Balancer {
 }
 
 impl Balancer {
-    fn new(split_at: f64) -> Self {
-        Self { split_at, apart: 0, averages: None, calm_windows: 0, usages: BTreeMap::new() }
+    fn new(thresholds: Thresholds) -> Self {
+        Self { thresholds, apart: 0, averages: None, calm_windows: 0, usages: BTreeMap::new() }
     }
 
     /// Ends a window, in which the first thread and the others had these loads.
@@ -54,8 +60,8 @@ impl Balancer {
         let loads = [first, others[..self.apart].last().copied().unwrap_or_default()];
         let averages = self.averages.get_or_insert(loads);
         averages.iter_mut().zip(loads).for_each(|(it, load)| *it += (load - *it) * WEIGHT);
-        let is_busy = first >= FULL || averages[0] >= self.split_at;
-        let would_fit = averages[0] + averages[1] < self.split_at - MARGIN;
+        let is_busy = first >= FULL || averages[0] >= self.thresholds.split_at;
+        let would_fit = averages[0] + averages[1] < self.thresholds.join_below;
         let is_calm = self.apart > 0 && would_fit && loads[0] + loads[1] < FULL;
         self.calm_windows = if is_calm { self.calm_windows + 1 } else { 0 };
         if is_busy && self.apart < others.len() {
@@ -91,7 +97,7 @@ impl Balancer {
 /// Moves this node's work between its threads, for as long as the node runs.
 pub(crate) async fn balance(transport: Arc<Transport>) {
     let threads = &transport.local.threads;
-    let [mut roles, mut sessions] = [ROLES_SPLIT_AT, SESSIONS_SPLIT_AT].map(Balancer::new);
+    let [mut roles, mut sessions] = [ROLES, SESSIONS].map(Balancer::new);
     loop {
         tokio::time::sleep(WINDOW).await;
         let layout = transport.local.layout.load_full();
@@ -110,7 +116,7 @@ pub(crate) async fn balance(transport: Arc<Transport>) {
             });
         }
         match helpers_of_a_lone_gateway(&layout) {
-            helpers if helpers.is_empty() => sessions = Balancer::new(SESSIONS_SPLIT_AT),
+            helpers if helpers.is_empty() => sessions = Balancer::new(SESSIONS),
             helpers => sessions.review(threads, Executor::MAIN, &helpers).await,
         }
         threads.helpers_in_use.store(sessions.apart, Relaxed);
@@ -141,7 +147,7 @@ mod tests {
 
     #[test]
     fn a_worker_takes_only_as_many_threads_as_its_load_needs() {
-        let threads = |work| threads_after(&mut Balancer::new(ROLES_SPLIT_AT), 1_000, work);
+        let threads = |work| threads_after(&mut Balancer::new(ROLES), 1_000, work);
         assert_eq!(threads([0.1, 0.3, 0.15]), 1);
         assert_eq!(threads([0.2, 0.4, 0.3]), 2);
         assert_eq!(threads([0.4, 0.7, 0.5]), 3);
@@ -150,7 +156,7 @@ mod tests {
 
     #[test]
     fn a_burst_gets_its_threads_at_once_and_keeps_them_through_a_lull() {
-        let (mut balancer, light, heavy) = (Balancer::new(ROLES_SPLIT_AT), [0.05; 3], [0.5; 3]);
+        let (mut balancer, light, heavy) = (Balancer::new(ROLES), [0.05; 3], [0.5; 3]);
         assert_eq!(threads_after(&mut balancer, 2, heavy), 3);
         for _ in 0..10 {
             assert_eq!(threads_after(&mut balancer, CALM_WINDOWS - 1, light), 3);
@@ -160,8 +166,19 @@ mod tests {
     }
 
     #[test]
+    fn sessions_come_back_though_lending_them_has_added_to_the_work() {
+        let mut balancer = Balancer::new(SESSIONS);
+        balancer.step(1.0, &[0.0]);
+        assert_eq!(balancer.apart, 1);
+        (0..CALM_WINDOWS).for_each(|_| balancer.step(0.31, &[0.41]));
+        assert_eq!(balancer.apart, 0);
+        (0..1_000).for_each(|_| balancer.step(0.6, &[0.0]));
+        assert_eq!(balancer.apart, 0);
+    }
+
+    #[test]
     fn a_peak_that_does_not_fill_the_thread_moves_no_role() {
-        let mut balancer = Balancer::new(ROLES_SPLIT_AT);
+        let mut balancer = Balancer::new(ROLES);
         for _ in 0..10 {
             assert_eq!(threads_after(&mut balancer, 9, [0.1; 3]), 1);
             assert_eq!(threads_after(&mut balancer, 1, [0.25; 3]), 1);

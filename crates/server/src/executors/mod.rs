@@ -23,13 +23,14 @@ use meridian_storage::failure::{halt, spawn_thread};
 use serde::{Deserialize, Serialize};
 use tokio::runtime::{Builder, Handle, Runtime};
 
-use self::coalescer::WakeCoalescer;
+use self::coalescer::{Rounds, WakeCoalescer};
 use crate::lock;
 use crate::resources::machine_cores;
 
 /// The rounds of [`WakeCoalescer`]. A transaction waits half a round on average each time that it
 /// crosses a busy executor: four times at its gateway, and once at a key-value store.
-const ROUND: Duration = Duration::from_millis(1);
+const ROUNDS: Rounds =
+    Rounds { shortest: Duration::from_millis(1), longest: Duration::from_millis(2) };
 /// The round of a node that has only one core for a hub and its other roles.
 const ROUND_BESIDE_A_HUB: Duration = Duration::from_micros(500);
 /// The gateway's own thread saturates before this many helper threads do its socket IO.
@@ -92,12 +93,12 @@ impl Executor {
         })
     }
 
-    pub(crate) fn runtime(self, round: Duration) -> io::Result<Runtime> {
+    pub(crate) fn runtime(self, rounds: Rounds) -> io::Result<Runtime> {
         match self {
             // No coalescing: a transaction crosses it seven times, and blocks and folds already
             // batch its work.
             Self::Hub => Builder::new_current_thread().enable_all().build(),
-            _ => WakeCoalescer::new(round).runtime(),
+            _ => WakeCoalescer::new(rounds).runtime(),
         }
     }
 
@@ -111,10 +112,14 @@ impl Executor {
     }
 }
 
-/// The round in which a node's executors work.
-pub(crate) fn round(cluster: &Cluster, host: usize) -> Duration {
+/// The rounds in which a node's executors work.
+pub(crate) fn rounds(cluster: &Cluster, host: usize) -> Rounds {
     let has_hub = cluster.hosted_by(host).any(|it| matches!(it, Peer::Hub { .. }));
-    if has_hub && cluster.nodes()[host].cores == Some(1) { ROUND_BESIDE_A_HUB } else { ROUND }
+    if has_hub && cluster.nodes()[host].cores == Some(1) {
+        Rounds::fixed(ROUND_BESIDE_A_HUB)
+    } else {
+        ROUNDS
+    }
 }
 
 /// Whether this is a hub whose share of its node is more than one core.
@@ -140,20 +145,20 @@ fn kinds_of_work(roles: &[Peer]) -> usize {
 /// The threads of one node. Each starts when it is first needed, and lasts as long as the process.
 pub(crate) struct Executors {
     started: Mutex<BTreeMap<Executor, Handle>>,
-    round: Duration,
+    rounds: Rounds,
     /// How many of its [`helpers`] the gateway should lend a table of sessions to.
     pub(crate) helpers_in_use: AtomicUsize,
 }
 
 impl Executors {
     /// Call it on the main executor's runtime.
-    pub(crate) fn start(round: Duration) -> Self {
+    pub(crate) fn start(rounds: Rounds) -> Self {
         let started = BTreeMap::from([(Executor::MAIN, Handle::current())]).into();
-        Self { started, round, helpers_in_use: 0.into() }
+        Self { started, rounds, helpers_in_use: 0.into() }
     }
 
     pub(crate) fn runtime(&self, executor: Executor) -> Handle {
-        let start = || match executor.runtime(self.round) {
+        let start = || match executor.runtime(self.rounds) {
             Ok(runtime) => drive(&executor.name(), runtime),
             Err(error) => halt(format!("cannot start the thread {}: {error}", executor.name())),
         };

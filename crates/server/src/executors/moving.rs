@@ -47,7 +47,7 @@ mod tests {
     use tokio::sync::{mpsc, oneshot};
 
     use super::*;
-    use crate::lock;
+    use crate::{Rounds, lock};
 
     #[tokio::test]
     async fn the_input_that_wakes_a_task_is_taken_on_the_thread_that_it_has_been_moved_to() {
@@ -57,7 +57,8 @@ mod tests {
                 reply.send(std::thread::current().name().unwrap().to_owned()).unwrap();
             }
         };
-        let (threads, place) = (Executors::start(Duration::ZERO), Arc::new(Mutex::new(None)));
+        let (threads, place) =
+            (Executors::start(Rounds::fixed(Duration::ZERO)), Arc::new(Mutex::new(None)));
         let wanted = Arc::clone(&place);
         let task =
             tokio::spawn(run_where_wanted(threads.into(), move || *lock(&wanted), work.boxed()));

@@ -19,7 +19,8 @@ fn hosted_gateway(cluster: &Arc<Cluster>) -> HostedGateway {
     let (me, now) = (Peer::Gateway { region: EAST, number: 0 }, Instant::ZERO);
     HostedGateway {
         sessions: SessionTables::new(1, Arc::new(drop::<GatewayJob>)).unwrap(),
-        threads: Executors::start(Duration::ZERO).into(),
+        threads: Executors::start(crate::Rounds::fixed(Duration::ZERO)).into(),
+        is_express: false,
         calls: GatewayCalls {
             role: meridian_roles::gateway::Gateway::new(cluster.clone(), me, BootId(1), now),
             callers: UnorderedMap::default(),

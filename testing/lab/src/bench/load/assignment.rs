@@ -37,8 +37,7 @@ impl ClientAssignment {
         let needs = |calls: f64| (calls * share * burst / WORKER_CALLS).ceil() as usize;
         let dispatching = needs(2.0 * transactions);
         let others = needs(plan.total_rate() - transactions).max(1);
-        let workers = (dispatching + others).min(most_workers);
-        let dispatching = dispatching * workers / (dispatching + others);
+        let (workers, dispatching) = divide(dispatching, others, most_workers);
         Self { count: total, own, workers, dispatching }
     }
 
@@ -57,5 +56,26 @@ impl ClientAssignment {
             self.dispatching == 0 || (*label == DISPATCHER) == is_dispatching
         };
         self.own.iter().copied().filter(is_its_kind).skip(nth).step_by(of)
+    }
+}
+
+/// How many workers there are, and how many of them have the dispatchers, given how many each kind
+/// of client needs. Where there cannot be so many, dispatchers count double: their rounds are short,
+/// so their workers fill first, and their waits are what the benchmark is for.
+fn divide(dispatching: usize, others: usize, most_workers: usize) -> (usize, usize) {
+    let workers = (dispatching + others).min(most_workers);
+    (workers, dispatching.min(2 * dispatching * workers / (2 * dispatching + others)))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn dispatchers_are_the_last_to_go_short_of_workers_but_never_take_them_all() {
+        assert_eq!(divide(3, 12, 16), (15, 3));
+        assert_eq!(divide(4, 18, 16), (16, 4));
+        assert_eq!(divide(9, 1, 4), (4, 3));
+        assert_eq!(divide(1, 1, 1), (1, 0));
     }
 }

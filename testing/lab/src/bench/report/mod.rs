@@ -32,6 +32,8 @@ use crate::local::FaultKind;
 /// If more than a hundredth of the operations start later than this, the generator is to blame
 /// for a noticeable part of the latencies.
 const TOLERABLE_LATENESS_MS: f64 = 5.0;
+/// With a larger share of second attempts, they are half of the slowest hundredth.
+const TOLERABLE_COLD_REJECTIONS: f64 = 0.005;
 
 /// A figure for each region, by name.
 pub type ByRegion = BTreeMap<String, f64>;
@@ -202,9 +204,11 @@ impl BenchReport {
             StoreKind::ALL.map(|kind| (kind, visibility::lags(cluster, kind, loaded, &acks)));
         let nodes = series::node_use(cluster, loaded);
         let generator = figures.generator(measured.generator_cores);
+        let mut notes = notes(&generator, &episodes, &checked, sample);
+        notes.extend(figures.cold_conflicts());
         Self {
             errors,
-            notes: notes(&generator, &episodes, &checked, sample),
+            notes,
             answers_checked: checked.checked.total(),
             server_cores: nodes.iter().map(|node| node.cores).sum(),
             overhead: counters::overhead(cluster, loaded),
@@ -297,6 +301,22 @@ impl ReportBuilder<'_> {
                 hot_p99_ms: self.quantiles(LatencyClass::HotAbroad, 0.99),
             },
         }
+    }
+
+    /// Few containers under many transactions make even the cold ones conflict.
+    fn cold_conflicts(&self) -> Option<String> {
+        let rejected = |at| {
+            let offered = self.tally.latencies(LatencyClass::Cold, Some(at)).count();
+            ratio(self.tally.work(LatencyClass::Cold, Some(at)).rejections, offered)
+        };
+        let worst = (0..self.plan.regions().len()).map(rejected).fold(0.0, f64::max);
+        (worst > TOLERABLE_COLD_REJECTIONS).then(|| {
+            format!(
+                "in one region {:.1}% of the cold transactions were rejected and tried again, which \
+                 lengthens their p99; a larger --data-scale makes that rarer",
+                100.0 * worst
+            )
+        })
     }
 
     fn reads(&self) -> ReadFigures {

@@ -118,6 +118,20 @@ fn every_key_that_outside_tools_read_is_there() {
 }
 
 #[test]
+fn it_says_when_cold_transactions_conflict_enough_to_move_their_p99() {
+    for (rejected, is_noted) in [(2, false), (12, true)] {
+        let mut scenario = MadeUpRun::new(|_, now| now);
+        for nth in 0..1_000 {
+            let work = WorkCounts { rejections: (nth < rejected).into(), ..WorkCounts::default() };
+            scenario.measured.tally.record(&OperationSample { work, ..cold(2, nth, Some(90), 0) });
+        }
+        let notes = scenario.report_of(Default::default()).notes;
+        assert_eq!(notes.iter().any(|it| it.contains("1.2% of the cold")), is_noted, "{notes:?}");
+        assert_eq!(notes.len(), usize::from(is_noted));
+    }
+}
+
+#[test]
 fn a_run_whose_answers_could_not_be_checked_does_not_pass() {
     for (unchecked, passes) in [(0, true), (100, true), (101, false)] {
         let mut checked = meridian_checker::CheckReport::default();

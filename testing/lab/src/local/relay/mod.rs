@@ -17,7 +17,7 @@ use std::sync::{Arc, Mutex};
 use std::thread::{self, JoinHandle};
 use std::time::{Duration, Instant};
 
-use meridian_server::WakeCoalescer;
+use meridian_server::{Rounds, WakeCoalescer};
 use mio::net::{TcpListener, TcpStream};
 use mio::{Events, Interest, Poll, Token, Waker};
 use rustix::event::{PollFd, PollFlags, Timespec};
@@ -167,7 +167,7 @@ struct Pump {
 impl Pump {
     fn run(mut self, stop: &AtomicBool) {
         let mut events = Events::with_capacity(256);
-        let mut coalescer = WakeCoalescer::new(ROUND);
+        let mut coalescer = WakeCoalescer::new(Rounds::fixed(ROUND));
         while !stop.load(Ordering::SeqCst) {
             coalescer.before_waiting();
             self.wait(&mut events);
