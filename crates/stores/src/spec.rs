@@ -65,6 +65,8 @@ pub struct Tuning {
     /// Each time that such an entity has lost attributes of this weight, about two thousand of them,
     /// some of those that are left are copied to where a whole read need not pass the tombstones.
     pub live_view_bytes: usize,
+    /// A scan that has passed this many removed entities in a row leaps the rest, if an earlier one has walked them.
+    pub empty_range_entities: usize,
     /// Seeds random choices, so that no client can predict them.
     pub seed: u64,
     /// See [`EngineTuning::append_only_from`].
@@ -88,6 +90,7 @@ impl Tuning {
             chunk_bytes: 512 << 10,
             split_bytes: 64 << 10,
             live_view_bytes: 256 << 10,
+            empty_range_entities: 128,
             seed: 0,
             append_only_from: RESERVED,
             index: IndexTuning::within(memory),
@@ -147,6 +150,7 @@ impl Tuning {
             split_bytes: 256,
             // Any less, and whole reads of small entities would leave out tombstones.
             live_view_bytes: 256 << 10,
+            empty_range_entities: 1,
             seed: 0,
             append_only_from: RESERVED,
             index: IndexTuning::tiny(),

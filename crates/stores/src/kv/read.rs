@@ -2,11 +2,11 @@
 
 use std::collections::BTreeMap;
 use std::iter::Peekable;
-use std::ops::ControlFlow;
+use std::ops::{ControlFlow, Range};
 
 use meridian_model::query::{CellRef, DigestFloors, KeyFilter, QueryBudget};
 use meridian_model::{Attributes, Key, Name, Position, Selection, limits};
-use meridian_storage::engine::{LookupLimits, Rows, Slice, prefix_end};
+use meridian_storage::engine::{KeyBuf, LookupLimits, Rows, Slice, prefix_end};
 
 use super::answers::{self, CellSink, DigestBuilder, ScanBuilder, SelectedNames};
 use super::merge::RowMerger;
@@ -20,6 +20,9 @@ const STEP_WORK: usize = 32;
 
 /// Opening a range may sort the whole memtable, which is too much for a light get.
 const RANGE_WORK: usize = QueryBudget::Light.work() as usize;
+
+/// Opening it again finds the memtable sorted, but seeks in every file.
+const REOPEN_WORK: usize = 8 * LOOKUP_WORK;
 
 impl Kv {
     /// Adds to `merge` the rows of `key` from `at` back to its last image.
@@ -137,11 +140,35 @@ impl Kv {
         (after, after_attribute): (Option<&Key>, Option<&Name>),
         mut page: ScanBuilder<'_>,
     ) -> AnswerResult {
-        let rows = self.rows_for(filter, after, after_attribute.is_some());
-        let mut walk = EntityIterator::new(rows, view)?;
+        let keys = keys_for(filter, after, after_attribute.is_some());
+        let open = |start: &[u8]| EntityIterator::new(self.engine.range(start, &keys.end), view);
+        let (mut walk, mut removed, mut survey) = (open(&keys.start)?, 0, None);
         let matches = |key: &[u8]| row::entity_of(key).map_or(true, |it| filter.matches(&it));
         while let Some(key) = walk.next_key(matches)? {
             let entity = row::entity_of(&key)?;
+            if filter.matches(&entity) && walk.is_removed_for_good()? {
+                removed += 1;
+                // A long run of these is surveyed, from rows that are opened after the survey has begun.
+                let must_open = match &mut survey {
+                    None if removed < self.empty_ranges.least_entities => continue,
+                    None => {
+                        survey = Some(self.empty_ranges.survey(row::key_after(&entity), view.at));
+                        true
+                    }
+                    Some(survey) => {
+                        survey.pass(&key, walk.newest);
+                        false
+                    }
+                };
+                if let Some(survey) = &mut survey
+                    && (survey.leap() || must_open)
+                {
+                    view.meter.spend(REOPEN_WORK)?;
+                    walk = open(survey.end())?;
+                }
+                continue;
+            }
+            (removed, survey) = (0, None);
             let past = after_attribute.filter(|_| after == Some(&entity));
             let mut add = |merge: &mut RowMerger| {
                 let is_wanted = |name: &str| past.is_none_or(|past| name > past.as_str());
@@ -164,20 +191,6 @@ impl Kv {
         Ok(page.finish())
     }
 
-    fn rows_for(&self, filter: &KeyFilter, after: Option<&Key>, includes_after: bool) -> Rows {
-        let names = [filter.entity.as_ref(), Some(&filter.prefix)];
-        if names.into_iter().flatten().any(|name| name.len() > limits::KEY_BYTES) {
-            return Box::new(std::iter::empty());
-        }
-        let only = filter.entity.as_deref();
-        let start = row::key(only.unwrap_or(&filter.prefix));
-        let end = only.map_or_else(|| prefix_end(&start).into(), row::key_after);
-        // No valid key sorts between an overlong key and its truncation.
-        let after = after.map(|key| &key[..key.ceil_char_boundary(limits::KEY_BYTES)]);
-        let resume = after.map(if includes_after { row::key } else { row::key_after });
-        self.engine.range(&start.max(resume.unwrap_or_default()), &end)
-    }
-
     pub(super) fn digest(
         &self,
         view: &QueryView<'_>,
@@ -185,8 +198,8 @@ impl Kv {
         floors: DigestFloors,
     ) -> AnswerResult {
         let mut attributes = EntityIterator::new(split::all_attributes(&*self.engine), view)?;
-        let mut entities =
-            EntityIterator::new(self.rows_for(&KeyFilter::default(), None, false), view)?;
+        let keys = keys_for(&KeyFilter::default(), None, false);
+        let mut entities = EntityIterator::new(self.engine.range(&keys.start, &keys.end), view)?;
         // The iterators have their snapshots, so no later compaction takes a tombstone from them.
         let forgotten = view.check(view.at)?.removals_after;
         let mut sums = DigestBuilder::new(searchable, floors, forgotten)?;
@@ -216,6 +229,20 @@ impl Kv {
     }
 }
 
+fn keys_for(filter: &KeyFilter, after: Option<&Key>, includes_after: bool) -> Range<KeyBuf> {
+    let names = [filter.entity.as_ref(), Some(&filter.prefix)];
+    if names.into_iter().flatten().any(|name| name.len() > limits::KEY_BYTES) {
+        return Range::default();
+    }
+    let only = filter.entity.as_deref();
+    let start = row::key(only.unwrap_or(&filter.prefix));
+    let end = only.map_or_else(|| prefix_end(&start).into(), row::key_after);
+    // No valid key sorts between an overlong key and its truncation.
+    let after = after.map(|key| &key[..key.ceil_char_boundary(limits::KEY_BYTES)]);
+    let resume = after.map(if includes_after { row::key } else { row::key_after });
+    start.max(resume.unwrap_or_default())..end
+}
+
 /// Iterates over entities, or the attributes of split ones, as of one position.
 pub(super) struct EntityIterator<'a> {
     rows: Peekable<Rows>,
@@ -223,6 +250,8 @@ pub(super) struct EntityIterator<'a> {
     meter: &'a QueryMeter,
     /// The rows of the key that was last returned.
     pub(super) merge: RowMerger,
+    /// The position of that key's last row, which may be later than `at`.
+    newest: Position,
     /// The number of rows read so far.
     passed: u64,
 }
@@ -235,7 +264,21 @@ impl<'a> EntityIterator<'a> {
     }
 
     pub(super) fn over(rows: Rows, at: Position, meter: &'a QueryMeter) -> Self {
-        Self { rows: rows.peekable(), at, meter, merge: RowMerger::default(), passed: 0 }
+        let (merge, newest, passed) = Default::default();
+        Self { rows: rows.peekable(), at, meter, merge, newest, passed }
+    }
+
+    /// Whether the key that was last returned has nothing for a scan to list, and no later row.
+    fn is_removed_for_good(&self) -> AnswerResult<bool> {
+        if self.newest > self.at || self.merge.split.is_some() {
+            return Ok(false);
+        }
+        for (version, mark, mut whole) in self.merge.cells() {
+            if !row::RawCell::take(version, mark, &mut whole)?.is_tombstone() {
+                return Ok(false);
+            }
+        }
+        Ok(true)
     }
 
     /// For a key that is not `wanted`, `merge` is left empty.
@@ -244,7 +287,9 @@ impl<'a> EntityIterator<'a> {
         wanted: impl Fn(&[u8]) -> bool,
     ) -> AnswerResult<Option<Slice>> {
         let Some(first) = self.rows.peek() else { return Ok(None) };
-        let key = first.as_ref().map_err(Clone::clone)?.key.clone();
+        let first = first.as_ref().map_err(Clone::clone)?;
+        let key = first.key.clone();
+        self.newest = first.version;
         let is_wanted = wanted(&key);
         self.merge.clear();
         while let Some(row) = self.rows.next_if(|row| !row.as_ref().is_ok_and(|it| it.key != key)) {

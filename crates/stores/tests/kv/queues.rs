@@ -1,4 +1,4 @@
-//! Entities that are used as queues: attributes come and go, and few are left at any time.
+//! Entities and ranges of keys that are used as queues: attributes or entities come and go, and few are left at any time.
 
 use std::collections::BTreeMap;
 
@@ -140,4 +140,64 @@ fn a_removed_queue_leaves_no_view_behind() {
     (0..300).for_each(|_| fold(&*store, [set("other", "0", "b")]));
     let splits_and_attributes = MemoryEngine::open(&disk).range(&[2], &[4]);
     assert_eq!(splits_and_attributes.count(), 0);
+}
+
+#[test]
+fn a_scan_does_not_pay_again_for_the_entities_that_an_earlier_one_found_removed() {
+    let store = open_with(Tuning::default(), Medium::Memory(&MemoryDisk::default()));
+    let jobs = |first: u64| (first..first + 1_000).map(|nth| format!("job/{nth:06}"));
+    let mut work = Vec::new();
+    for first in (0..30_000).step_by(1_000) {
+        fold(&*store, jobs(first).map(|job| set(&job, "state", "new")));
+        fold(&*store, jobs(first).map(|job| removal(&job)));
+        fold(&*store, [set("last", "state", "new")]);
+        let meter = QueryMeter::default();
+        let page = store.answer_under(&meter, store.applied().position, &scan_all()).unwrap();
+        assert!(matches!(page, QueryAnswer::Scanned { entities, .. } if entities.len() == 1));
+        work.push(meter.spent());
+    }
+    assert!(work[29] < 2 * work[0], "{work:?}");
+}
+
+/// One store leaps every run of removed entities, and its twin none.
+#[test]
+fn leaping_removed_entities_changes_no_page_at_any_position() {
+    for seed in 0..6 {
+        let rng = &mut Pcg64Mcg::seed_from_u64(seed);
+        let [store, twin] = [1, usize::MAX].map(|empty_range_entities| {
+            let tuning = Tuning { empty_range_entities, ..Tuning::tiny() };
+            open_with(tuning, Medium::Memory(&MemoryDisk::default()))
+        });
+        let key = |rng: &mut Pcg64Mcg| format!("job/{:03}", rng.random_range(0..300));
+        let mut work = [0; 2];
+        for _ in 0..1_500 {
+            let writes = [(); 4].map(|()| match (rng.random_range(0..40), key(rng)) {
+                (0, job) => set(&job, "state", "new"),
+                (1, job) => set(&job, "notes", &"long".repeat(100)),
+                (2..20, job) => {
+                    let changes = [("state", None)].into_iter().collect();
+                    Write { entity: job.into(), removed: false, changes }
+                }
+                (_, job) => removal(&job),
+            });
+            [&store, &twin].iter().for_each(|it| fold(&***it, writes.clone()));
+            let back = if rng.random_bool(0.5) { 0 } else { rng.random_range(0..30) };
+            let at = Position(store.applied().position.0.saturating_sub(back));
+            let prefix = key(rng)[..rng.random_range(4..6)].into();
+            let query = Query::Scan {
+                filter: KeyFilter { prefix, ..KeyFilter::default() },
+                after: rng.random_bool(0.3).then(|| key(rng).into()),
+                after_attribute: None,
+                limit: rng.random_range(1..40),
+            };
+            let [page, expected] = [(0, &store), (1, &twin)].map(|(nth, store)| {
+                let meter = QueryMeter::default();
+                let page = store.answer_under(&meter, at, &query).unwrap();
+                work[nth] += meter.spent();
+                page
+            });
+            assert_eq!(page, expected, "seed {seed}: {query:?} at {at}");
+        }
+        assert_ne!(work[0], work[1], "no scan leapt");
+    }
 }
