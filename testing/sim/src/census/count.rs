@@ -3,23 +3,33 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-use meridian_model::{Cluster, Peer};
+use meridian_model::{Cluster, Peer, StoreKind};
 use meridian_planner::RoleKind;
 use meridian_protocol::Message;
 
 #[derive(Clone, Copy, Debug)]
 pub(super) enum Topic {
     Clients,
-    Queries,
+    /// Each of these three is the queries of one kind of store, and their answers.
+    Gets,
+    Searches,
+    Watches,
     Screens,
     Other,
 }
 
 impl Topic {
-    pub(super) fn of(message: &Message) -> Self {
+    pub(super) fn of(message: &Message, ends: [Peer; 2]) -> Self {
         match message {
             Message::ScreenRequest(_) | Message::ScreenResponse(_) => Self::Screens,
-            Message::Queries(_) | Message::Answers { .. } => Self::Queries,
+            Message::Queries(_) | Message::Answers { .. } => match ends {
+                [Peer::Store { kind, .. }, _] | [_, Peer::Store { kind, .. }] => match kind {
+                    StoreKind::Kv => Self::Gets,
+                    StoreKind::Index | StoreKind::Archive => Self::Searches,
+                    StoreKind::Stream => Self::Watches,
+                },
+                _ => Self::Other,
+            },
             _ => Self::Other,
         }
     }
@@ -28,7 +38,7 @@ impl Topic {
 #[derive(Clone, Debug, Default)]
 pub(super) struct RoleCounters {
     /// Sent and received, by [`Topic`]. Those that leave for one machine together count as one.
-    pub(super) messages: [u64; 4],
+    pub(super) messages: [u64; 6],
     pub(super) machines: BTreeSet<usize>,
     /// The bytes that it sent to other machines, and those of them that went to stores.
     pub(super) bytes: u64,
@@ -61,6 +71,9 @@ pub struct Census {
     pub packets: f64,
     pub query_packets: f64,
     pub screen_packets: f64,
+    /// Those of the queries' packets that are for searches and histories, and for watches.
+    pub search_packets: f64,
+    pub watch_packets: f64,
     /// Between machines, in the whole cluster; and those of them that are sent to stores.
     pub bytes: f64,
     pub bytes_to_stores: f64,
@@ -86,11 +99,14 @@ impl Census {
             Peer::Gateway { .. } if cluster.is_express(peer) => RoleKind::Express,
             Peer::Gateway { .. } => RoleKind::Gateway,
         };
-        let [clients, queries, screens, other] =
+        let [clients, gets, searches, watches, screens, other] =
             count.messages.map(|count| count as f64 / super::SPAN.as_secs_f64());
+        let queries = gets + searches + watches;
         // A packet's sender and its receiver have each counted it.
         self.packets += (queries + screens + other) / 2.0;
         self.query_packets += queries / 2.0;
+        self.search_packets += searches / 2.0;
+        self.watch_packets += watches / 2.0;
         self.screen_packets += screens / 2.0;
         self.bytes += count.bytes as f64 / super::SPAN.as_secs_f64();
         self.bytes_to_stores += count.bytes_to_stores as f64 / super::SPAN.as_secs_f64();

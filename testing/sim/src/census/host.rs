@@ -375,7 +375,7 @@ impl CensusHost {
         self.charge(pid, carrying);
         let (now, link) = (self.queue.now(), (there, message.is_bulk()));
         let is_first = self.machines[here].sent.insert(link, now) != Some(now);
-        let topic = is_first.then(|| Topic::of(&message));
+        let topic = is_first.then(|| Topic::of(&message, [from, to]));
         let queued = match topic {
             Some(topic) => self.charge_for_message(pid, topic),
             None => self.charge(pid, 0.0),
