@@ -56,6 +56,7 @@ Triples are east / central / west, in ms. The least that physics allows a commit
 - [window-weight](window-weight.md): a conflict window that keeps its ten seconds at the peak.
 - [unpack-once](unpack-once.md): a batch is unpacked once, and its format stays.
 - [live-views](live-views.md): a whole read passes over removed attributes.
+- [empty-ranges](empty-ranges.md): a scan leaps the entities that an earlier one found removed.
 - [second-edition](second-edition.md): which fixes need new formats, and how 0.2.0 was recorded.
 - [confirmed-configuration](confirmed-configuration.md): how nodes and commands know that theirs is the log's.
 - [live-change](live-change.md): where the configuration is decided, and how roles move.
@@ -82,6 +83,7 @@ Triples are east / central / west, in ms. The least that physics allows a commit
 
 ## Hot entities, queries and clients
 - [chains](chains.md): many commits in each turn, checked by value.
+- [rehearsals](rehearsals.md): callers announce what they will write, so a chain's links are made side by side.
 - [ordered-attributes](ordered-attributes.md): ranges, sorting and counts.
 - [searches-in-transactions](searches-in-transactions.md): a search's hits travel to the certifier.
 - [a-go-client](a-go-client.md): its transport, the shared scenarios, and choices for standard tools.

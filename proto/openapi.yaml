@@ -564,6 +564,12 @@ components:
         entities: {type: array, minItems: 1, maxItems: 1000, items: {$ref: "#/components/schemas/Key"}}
         attributes: {$ref: "#/components/schemas/Selection"}
         pipelined: {type: boolean, description: "For a transaction that is likely to write what it reads. On a hot attribute the answer waits for its turn, and may have `pending` values."}
+        may_rehearse: {type: boolean, description: "Only with `pipelined`. On a hot attribute the answer may come at once, with `rehearse`."}
+        announced:
+          type: array
+          maxItems: 1000
+          description: Only with `pipelined`, and after a rehearsal. What the transaction is to leave in the attributes that it both reads and sets. Other callers may be shown these as pending.
+          items: {$ref: "#/components/schemas/Found"}
     SearchRequest:
       type: object
       description: It needs from 1 to 32 conditions and words; or only a `sort`, and then it finds the entities that have that attribute.
@@ -775,6 +781,7 @@ components:
           type: array
           description: Only if it was pipelined. What transactions that may yet fail are to leave in one of the entities.
           items: {$ref: "#/components/schemas/Found"}
+        rehearse: {type: boolean, description: "Only if it had `may_rehearse`. Work out the transaction from this snapshot, but do not send it. Read again, with `announced`."}
     SnapshotPage:
       type: object
       required: [position, entities, more, partial, bookmark]

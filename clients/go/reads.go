@@ -46,6 +46,7 @@ type readReply struct {
 	Position Position
 	Entities cells
 	Pending  []foundValue
+	Rehearse bool
 }
 
 func readBody(entities, attributes []string) object {

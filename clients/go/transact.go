@@ -11,17 +11,21 @@ package meridian
 //
 // A run that has seen pending values is checked by a transaction, however it ends. That follows their
 // writers into the log, and lets their chain go on.
+//
+// The first pipelined run on a hot attribute is a rehearsal. What it writes is not sent, but is announced
+// with the next run's reads, so that other callers need not wait for that run.
 
 import (
 	"cmp"
 	"context"
 	"errors"
 	"fmt"
+	"maps"
 	"slices"
 )
 
 // Later runs take no pending values, so that others' failures cannot use up the attempts.
-const pipelinedRuns = 3
+const pipelinedRuns = 6
 
 // TransactOption changes how a transaction is run.
 type TransactOption int
@@ -34,6 +38,7 @@ const (
 	// takes many commits in each round trip between regions, and not one. If the function reads it by
 	// name, it may be shown what the transaction before it has written but not yet committed, and is
 	// run again if that one fails. Transact returns only once all that it saw is known to be true.
+	// On such an attribute it is first run as a rehearsal, whose values others may be shown.
 	//
 	// It is not the default, because meanwhile the function may see a state that never existed, and
 	// must not loop or panic on that. journal/chains.md has the measurements.
@@ -49,7 +54,7 @@ const (
 func (c *Client) Transact(ctx context.Context, body func(context.Context, *Tx) error, options ...TransactOption) (Position, error) {
 	ctx, cancel := c.limit(ctx)
 	defer cancel()
-	a := &attempt{ctx: ctx, client: c, options: options}
+	a := &attempt{ctx: ctx, client: c, options: options, rehearsal: object{"may_rehearse": true}}
 	a.start(nil, views{}, false)
 	for {
 		if position, err := a.finish(a.call(body)); err != errRunAgain {
@@ -72,6 +77,8 @@ type attempt struct {
 	options []TransactOption
 	anchor  string
 	runs    int
+	// rehearsal is what a pipelined read says of rehearsing.
+	rehearsal object
 	run
 }
 
@@ -87,6 +94,7 @@ type run struct {
 	// failedFetch is the last error of a read.
 	failedFetch error
 	mayAssume   bool
+	isRehearsal bool
 	// assumed has the pending values that it has been given.
 	assumed    map[Field]any
 	conditions []Condition
@@ -114,6 +122,10 @@ func (a *attempt) position() Position {
 // finish commits or checks a run that ended with this error, or with none.
 func (a *attempt) finish(ended error) (Position, error) {
 	if ended == nil && (a.updates != nil || a.conditions != nil) {
+		if a.isRehearsal && a.runs < a.client.attempts && a.ctx.Err() == nil {
+			a.endRehearsal()
+			return 0, errRunAgain
+		}
 		return a.commit()
 	}
 	isFailedFetch := a.failedFetch != nil && errors.Is(ended, a.failedFetch)
@@ -135,6 +147,27 @@ func (a *attempt) finish(ended error) (Position, error) {
 		return 0, errRunAgain
 	}
 	return 0, ended
+}
+
+// endRehearsal readies a run that announces what this one has set of the attributes that it read.
+func (a *attempt) endRehearsal() {
+	left := map[Field]any{}
+	for _, update := range a.updates {
+		for _, it := range update.edits {
+			if it.kind == "set" && a.seen.cover(update.entity, it.attribute) && !a.seen[update.entity].isWhole {
+				left[Field{update.entity, it.attribute}] = it.operand
+			}
+		}
+	}
+	var announced []object
+	for field, value := range left {
+		announced = append(announced, object{"entity": field.Entity, "attribute": field.Attribute, "value": value})
+	}
+	a.rehearsal = nil
+	if announced != nil {
+		a.rehearsal = object{"announced": announced}
+	}
+	a.start(nil, views{}, false)
 }
 
 // isDisallowed reports whether a call had no effect because of what it asked for.
@@ -234,7 +267,10 @@ func (a *attempt) commit() (Position, error) {
 	if !errors.Is(err, ErrContended) {
 		return position, err
 	}
-	if reply.listsEveryChange() && len(a.assumed) == 0 {
+	if a.mayAssume && a.rehearsal["may_rehearse"] == true && !reply.ReadAgain {
+		// What it read may be turning hot, and a retry with no read would miss its chain.
+		a.start(nil, views{}, false)
+	} else if reply.listsEveryChange() && len(a.assumed) == 0 {
 		for _, conflict := range reply.Conflicts {
 			a.seen.correct(conflict)
 		}
@@ -258,11 +294,21 @@ func (a *attempt) fetch(wanted selection, first At) error {
 	body := first.into(readBody(wanted.entities, wanted.attributes))
 	if a.mayAssume {
 		body["pipelined"] = true
+		maps.Copy(body, a.rehearsal)
 	}
 	var reply readReply
-	if err := a.query("read", body, &reply); err != nil {
+	err := a.query("read", body, &reply)
+	// An older gateway knows no rehearsals, and an announcement may be too large.
+	if errors.Is(err, ErrInvalid) && a.mayAssume && a.rehearsal != nil {
+		a.rehearsal = nil
+		return a.fetch(wanted, first)
+	}
+	if err != nil {
 		a.failedFetch = err
 		return err
+	}
+	if reply.Rehearse {
+		a.mayAssume, a.isRehearsal = false, true
 	}
 	a.snapshot, a.fetches = &reply.Position, append(a.fetches, wanted)
 	if len(reply.Pending) > 0 && a.mayAssume {

@@ -45,6 +45,8 @@ class Call:
     """Has the gateway run it, each time on a new connection. A watch gives its first events."""
     error: Callable[..., bytes]
     """Makes up an answer, from a key of `ERRORS` and any other fields."""
+    announces: bool
+    """Whether it is a read that says what its transaction will write."""
     has_pending: Callable[[bytes], bool]
     """Whether an answer to it has pending values."""
     with_level: Callable[[bytes, str], bytes] = lambda answer, _: answer
@@ -120,7 +122,8 @@ class _Handler(BaseHTTPRequestHandler):
             return answer.replace(b"\r\n", f"\r\nmeridian-level: {level}\r\n".encode(), 1)
 
         marks = self.headers.get("meridian-transaction", ""), "meridian-draw" in self.headers
-        self.answer(Call(kind, forward, error, has_pending, with_level, *marks))
+        announces = kind == "read" and bool(json.loads(body).get("announced"))
+        self.answer(Call(kind, forward, error, announces, has_pending, with_level, *marks))
 
     do_GET = do_POST = relay
 
@@ -129,7 +132,7 @@ class _Handler(BaseHTTPRequestHandler):
             with self.ask(b"", "upgrade") as gateway:
                 return read_through(gateway, b"\r\n\r\n")
 
-        if self.answer(Call("livez", upgrade, lambda _: b"", lambda _: False)):
+        if self.answer(Call("livez", upgrade, lambda _: b"", False, lambda _: False)):
             while True:
                 frame = read_frame(self.rfile)
                 threading.Thread(target=self.relay_frame, args=[frame], daemon=True).start()
@@ -159,9 +162,10 @@ class _Handler(BaseHTTPRequestHandler):
         sent = request.FromString(frame[FRAME.size :])
         kind, marks = sent.WhichOneof("call"), (STAGES[sent.stage], sent.HasField("draw"))
         kind = {None: "livez", "events": "watch"}.get(kind, kind)
+        announces = bool(sent.read.announced)
         # The client or the gateway may hang up at any moment.
         with suppress(OSError, struct.error):
-            if self.answer(Call(kind, forward, error, has_pending, with_level, *marks)):
+            if self.answer(Call(kind, forward, error, announces, has_pending, with_level, *marks)):
                 return
         with suppress(OSError):
             self.connection.shutdown(socket.SHUT_RDWR)

@@ -585,3 +585,30 @@ def test_rivals_count_exactly_through_faults(scene: Scene, own: str, pipelined: 
     assert sorted(it or 0 for it in seen) == [*range(len(seen))]
     assert [*scene.history(own).values()] == [*range(1, len(seen) + 1)]
     assert sum(pending) >= 12 if pipelined else not any(pending)
+
+
+def test_rivals_who_rehearse_each_see_the_value_before_their_own(scene: Scene, own: str) -> None:
+    """A rehearsal writes nothing, and a link that is lost leaves those behind it to run again."""
+
+    def read(call: Call) -> bytes:
+        announcements.append(call.announces)
+        return call.forward()
+
+    def swap(client: Driver) -> None:
+        while sum(announcements) < 24 and len(replaced) < 500:
+            steps = ["get", own, "n"], ["set", own, "n", value := next(values)]
+            try:
+                [replaced[value]] = client.transact(*steps, pipelined=True)["seen"]
+            except Failed as error:
+                assert str(error) == "contended"
+
+    replaced: dict[int, Any] = {}
+    announcements: list[bool] = []
+    values = iter(range(10**6))
+    faults = [forward] * 12 + [lose_call, lose_answer, doubt, refuse]
+    gateway = scene.faulty(read=read, transact=lambda call: random.choice(faults)(call))
+    with ThreadPool(6) as pool:
+        pool.map(swap, [scene.client(gateway) for _ in range(6)])
+    written = [*scene.history(own).values()]
+    assert replaced == dict(zip(written, [None, *written], strict=False))
+    assert len(written) == len(replaced) and sum(announcements) >= 24

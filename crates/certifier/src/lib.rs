@@ -35,5 +35,5 @@ pub use evaluate::{AbortReason, InputValues, WriteBuffer};
 pub use filter::{FILTER_BYTES, WriteFilter};
 pub use formats::describe_formats;
 pub use screen::{PlacedBatch, Screen};
-pub use turns::{TURNS_BYTES, TurnScheduler, TurnSignals};
+pub use turns::{Submitted, TURNS_BYTES, TurnScheduler, TurnSignals};
 pub use window::{ConflictWindow, WindowSize};

@@ -2,17 +2,18 @@
 
 use std::time::Duration;
 
-use meridian_certifier::{Certification, Certifier, TurnScheduler, WriteFilter};
+use meridian_certifier::{Certification, Certifier, Submitted, TurnScheduler, WriteFilter};
 use meridian_log::ProposalBatch;
 use meridian_model::api::IdempotencyKey;
 use meridian_model::cluster::ClusterFile;
 use meridian_model::*;
-use meridian_protocol::CorrelationId;
 use meridian_protocol::records::*;
 use meridian_protocol::turns::TurnSignal::{self, Enter, Full, Release};
 use meridian_protocol::turns::{TurnClaim, TurnRequest, TurnUse, WaitQueueId};
+use meridian_protocol::{CorrelationId, Premise};
 
 mod chains;
+mod early_links;
 
 const HOT: &str = "container/1";
 const LONG: Duration = Duration::from_secs(4);
@@ -26,6 +27,10 @@ struct TurnsHarness {
     elapsed: Duration,
     /// By caller, and not yet looked at.
     signals: Vec<(u64, TurnSignal)>,
+    /// The callers whose transactions have entered the log, in order.
+    logged: Vec<u64>,
+    /// Those of them that have committed.
+    commits: Vec<u64>,
 }
 
 impl TurnsHarness {
@@ -37,6 +42,8 @@ impl TurnsHarness {
             head: Position::ZERO,
             elapsed: Duration::ZERO,
             signals: Vec::new(),
+            logged: Vec::new(),
+            commits: Vec::new(),
         }
     }
 
@@ -89,11 +96,21 @@ impl TurnsHarness {
             budget: transaction.cost() as u32,
             command: Command::Transact { transaction, pre_read: seen },
         };
-        let mut proposal = proposal.into();
-        self.turns[who as usize % 3].on_proposal(Instant::ZERO + self.elapsed, &mut proposal);
-        self.head += 1;
-        let proposals = Proposals::pack([proposal], self.cluster.attributes());
-        self.certify(vec![(Region((who % 3) as u8), self.head, proposals)]);
+        let from = Peer::Gateway { region: Region((who % 3) as u8), number: 0 };
+        let premise = Premise { epoch: Epoch::default(), generation: None };
+        let submitted = Submitted { from, premise, proposal: Box::new(proposal.into()) };
+        self.turns[who as usize % 3].on_proposal(Instant::ZERO + self.elapsed, submitted);
+        self.log_what_has_passed();
+    }
+
+    fn log_what_has_passed(&mut self) {
+        let passed = Vec::from_iter(self.turns.iter_mut().flat_map(TurnScheduler::take_proposals));
+        for Submitted { from, proposal, .. } in passed {
+            self.head += 1;
+            self.logged.push(proposal.caller.correlation_id.0);
+            let proposals = Proposals::pack([*proposal], self.cluster.attributes());
+            self.certify(vec![(from.region(), self.head, proposals)]);
+        }
     }
 
     fn wait(&mut self, ms: u64) {
@@ -108,9 +125,13 @@ impl TurnsHarness {
         let filter = WriteFilter::new(self.cluster.stripes().len());
         let certification = Certification::new(batch, Watermark::default(), &self.cluster, &filter);
         let verdict_batch = self.certifier.certify_fold(certification);
+        let verdicts = verdict_batch.verdicts.iter();
+        let commits = verdicts.filter(|it| it.result.as_ref().is_ok_and(Outcome::is_committed));
+        self.commits.extend(commits.map(|it| it.caller.correlation_id.0));
         let now = Instant::ZERO + self.elapsed;
         self.turns.iter_mut().for_each(|turns| turns.learn(now, &verdict_batch, &self.certifier));
         self.collect_signals();
+        self.log_what_has_passed();
     }
 
     fn collect_signals(&mut self) {

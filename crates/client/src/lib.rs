@@ -106,6 +106,7 @@ pub use meridian_api::watch::Start;
 /// The types that calls take and return: values, positions, outcomes and so on.
 pub use meridian_model as model;
 pub use pages::{Page, Pages};
+pub use pending_values::announcement;
 pub use prepared::PreparedRequest;
 pub use saved_id::SavedId;
 pub use transact::{Attempt, PIPELINED_RUNS, Transacted};

@@ -1,11 +1,18 @@
 //! The values that a [pipelined](crate::Client::transact_pipelined) run has been given before they
 //! have committed. It sees them in place of the snapshot's, and commits on condition that they are there.
 
-use meridian_model::api::{Call, CallResponse, Reply};
+use std::collections::BTreeMap;
+
+use meridian_model::api::{Call, CallResponse, Rehearsal, Reply};
 use meridian_model::query::{Cell, EntityState};
-use meridian_model::{Condition, Decline, Field, Outcome, Position, Read, Selection, Test, Value};
+use meridian_model::{
+    Condition, Decline, Edit, Field, Outcome, Position, Read, Selection, Test, Transaction, Value,
+    WriteIntent, WriteTarget, cost,
+};
 
 use crate::{Client, Error};
+
+const ANNOUNCED_COST: usize = 8 << 10;
 
 #[derive(Debug, Default)]
 pub(crate) struct PendingValues(pub Vec<(Field, Option<Value>)>);
@@ -78,6 +85,37 @@ pub(crate) fn hide_assumption(reply: &mut Reply) {
             Some(own) => *index = own,
             None => *outcome = Outcome::Expired { position: *position },
         }
+    }
+}
+
+/// What a transaction sets of the attributes that it reads by name. A rehearsal announces that.
+pub fn announcement(Transaction { reads, writes, .. }: &Transaction) -> Rehearsal {
+    let mut values = BTreeMap::new();
+    for WriteIntent { target, edits, .. } in writes {
+        let WriteTarget::Key(entity) = target else { continue };
+        let named =
+            reads.iter().filter(|it| it.entity == *entity && it.attributes != Selection::All);
+        let named = Vec::from_iter(named);
+        for (name, edit) in
+            edits.iter().filter(|(name, _)| named.iter().any(|it| it.attributes.contains(name)))
+        {
+            let field = Field::new(entity.clone(), name.clone());
+            _ = match edit {
+                Edit::Set(value) => values.insert(field, Some(value.clone())),
+                Edit::Remove => values.insert(field, None),
+                _ => values.remove(&field),
+            };
+        }
+    }
+    // A chain would not hand on a large transaction's values, and they could make the read too large.
+    let values = Vec::from_iter(values);
+    let is_small = values.iter().map(cost::pending_value).sum::<usize>() <= ANNOUNCED_COST;
+    let is_valid =
+        !values.iter().any(|it| matches!(it.1, Some(Value::Float(it)) if !it.is_finite()));
+    if is_small && is_valid && !values.is_empty() {
+        Rehearsal::Done(values)
+    } else {
+        Rehearsal::None
     }
 }
 

@@ -14,13 +14,16 @@
 //!
 //! A run that has seen [pending values](PendingValues) is checked by a transaction instead, however it
 //! has ended. That follows their writers into the log, and lets their chain go on.
+//!
+//! The first pipelined run on a hot attribute is a *rehearsal*. What it writes is not sent, but is announced
+//! with the next run's reads, so that other callers need not wait for that run.
 
 mod body;
 mod searches;
 
 use std::collections::VecDeque;
 
-use meridian_model::api::{self, At, Call, CallResponse, Code, Reply};
+use meridian_model::api::{self, At, Call, CallResponse, Code, Rehearsal, Reply};
 use meridian_model::query::{Cell, EntityState};
 use meridian_model::shedding::Stage;
 use meridian_model::{
@@ -32,14 +35,14 @@ use tokio::time::Instant;
 use self::body::{Body, Cloned, Reused};
 use crate::calls::wrong_reply;
 use crate::own_writes::OwnWrites;
-use crate::pending_values::{PendingValues, put_cell};
+use crate::pending_values::{PendingValues, announcement, put_cell};
 use crate::resend::no_answer;
 use crate::updates::in_turn;
 use crate::{Client, Error, Snapshot, Update};
 
 /// Only this many runs of [`Client::transact_pipelined`] take pending values, so that others' failures
 /// cannot use up its attempts.
-pub const PIPELINED_RUNS: u32 = 3;
+pub const PIPELINED_RUNS: u32 = 6;
 
 tokio::task_local! {
     /// Set while a transaction's closure runs.
@@ -80,8 +83,9 @@ pub struct Attempt {
     transaction: Transaction,
     /// What has yet to join `transaction`, since that may take a read.
     pending: VecDeque<Step>,
-    /// Its next read may bring pending values.
-    is_pipelined: bool,
+    /// Set while its next read may bring pending values.
+    pipelined: Option<Rehearsal>,
+    is_rehearsal: bool,
     may_search: bool,
     assumed: PendingValues,
 }
@@ -162,6 +166,9 @@ impl Client {
     /// has written but not yet committed. If that one fails, `body` is run again. Whatever it returns,
     /// even an error, is kept back until all that it saw is known to be true.
     ///
+    /// On such an attribute `body` is first run once as a rehearsal, to learn what it will write. Others
+    /// may be shown that as pending.
+    ///
     /// A pending value has no version yet. It is shown with the position after the snapshot's, so that it
     /// counts as newer than all that was read before. Do not keep that as its version.
     ///
@@ -182,11 +189,12 @@ impl Client {
     ) -> Result<Transacted<T>, Error> {
         let mut attempt = Attempt { may_search: !is_pipelined, ..Attempt::new(self) };
         let (mut attempts, mut was_rejected) = (0, false);
+        let mut rehearsal = Rehearsal::Offered;
         loop {
             attempts += 1;
             // A rejection may have brought the turn, and then there is nobody to wait for.
-            attempt.is_pipelined =
-                !std::mem::take(&mut was_rejected) && is_pipelined && attempts <= PIPELINED_RUNS;
+            let may_wait = !std::mem::take(&mut was_rejected) && attempts <= PIPELINED_RUNS;
+            attempt.pipelined = (is_pipelined && may_wait).then(|| rehearsal.clone());
             let is_exhausted = |deadline| attempts >= self.attempts || Instant::now() >= deadline;
             let mut result = match IN_TRANSACTION.scope((), body.run(&mut attempt)).await {
                 Ok(value) => attempt.take_pending().await.map(|()| value),
@@ -196,7 +204,13 @@ impl Client {
             attempt.pending.clear();
             let has_more = !transaction.writes.is_empty() || !transaction.conditions.is_empty();
             let assumption = attempt.assumed.assume(&mut transaction.reads);
+            let is_rehearsal = std::mem::take(&mut attempt.is_rehearsal);
             let response = match &result {
+                Ok(_) if has_more && is_rehearsal && !is_exhausted(attempt.deadline) => {
+                    rehearsal = announcement(&transaction);
+                    attempt.start_afresh();
+                    continue;
+                }
                 Ok(_) if has_more => {
                     attempt.commit(&mut transaction, assumption, &mut result).await?
                 }
@@ -237,6 +251,13 @@ impl Client {
                 }
                 last if is_exhausted(attempt.deadline) => {
                     return Err(Error::Contended { attempts, last });
+                }
+                // What it read may be turning hot, and a retry with no read would miss its chain.
+                Outcome::Rejected { .. }
+                    if attempt.pipelined == Some(Rehearsal::Offered) && !read_again =>
+                {
+                    was_rejected = false;
+                    attempt.start_afresh();
                 }
                 Outcome::Rejected {
                     position,
@@ -321,7 +342,8 @@ impl Attempt {
             unchecked: Some(Vec::new()),
             transaction: Transaction::default(),
             pending: VecDeque::new(),
-            is_pipelined: false,
+            pipelined: None,
+            is_rehearsal: false,
             may_search: true,
             assumed: PendingValues::default(),
         }
@@ -398,7 +420,7 @@ impl Attempt {
             }))
         };
         let before = found(self);
-        (self.snapshot, self.known, self.is_pipelined, self.assumed) = Default::default();
+        (self.snapshot, self.known, self.pipelined, self.assumed) = Default::default();
         for wanted in calls {
             self.fetch_at(wanted, At::Latest).await?;
         }
@@ -477,10 +499,11 @@ impl Attempt {
         first: At,
     ) -> Result<Position, Error> {
         let at = self.snapshot.map_or(first, At::Exactly);
-        let call = Call::read(unknown.clone(), at, self.is_pipelined);
+        let call = Call::read(unknown.clone(), at, self.pipelined.clone());
         let reply = self.query(call).await?;
+        self.is_rehearsal |= self.pipelined.take_if(|_| reply.asks_to_rehearse()).is_some();
         let (position, entities, mut pending) = reply.into_read().ok_or_else(wrong_reply)?;
-        if !pending.is_empty() && std::mem::take(&mut self.is_pipelined) {
+        if !pending.is_empty() && self.pipelined.take().is_some() {
             // What the run has read already must not change under it.
             pending.retain(|(it, _)| {
                 self.cached(&it.entity, &Selection::only([&*it.attribute])).is_none()

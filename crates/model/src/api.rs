@@ -112,7 +112,43 @@ pub enum Call {
     PipelinedRead {
         entities: Vec<(Key, Selection)>,
         at: At,
+        rehearsal: Rehearsal,
     },
+}
+
+/// A caller that has run its transaction once on a snapshot can say what it will write. Its successor in a
+/// chain then need not wait for it.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub enum Rehearsal {
+    #[default]
+    None,
+    /// If the read names a hot attribute, it may be answered at once with a request to rehearse.
+    Offered,
+    /// The caller announces these values, which others may be shown as pending.
+    Done(Vec<PendingValue>),
+}
+
+impl Rehearsal {
+    /// From the fields of a read. `None` if that is not pipelined.
+    pub fn of_request(
+        is_pipelined: bool,
+        may_rehearse: bool,
+        announced: Vec<PendingValue>,
+    ) -> Result<Option<Self>, Error> {
+        match (is_pipelined, may_rehearse, announced.is_empty()) {
+            (_, false, true) => Ok(is_pipelined.then_some(Self::None)),
+            (true, true, true) => Ok(Some(Self::Offered)),
+            (true, false, false) => Ok(Some(Self::Done(announced))),
+            _ => Err(Error::invalid(
+                "a read may have `may_rehearse` or `announced`, but only one, and only if it is \
+                 `pipelined`",
+            )),
+        }
+    }
+
+    pub fn announced(&self) -> &[PendingValue] {
+        if let Self::Done(values) = self { values } else { &[] }
+    }
 }
 
 /// How a watch copes with writes that may have lost. With neither option it ends at the first write
@@ -207,6 +243,9 @@ pub enum Reply {
         position: Position,
         entities: Vec<(Key, EntityState)>,
         pending: Vec<PendingValue>,
+        /// There are none yet. The caller is to run its transaction on the snapshot, and then read again
+        /// and [announce](Rehearsal::Done) what it will write.
+        rehearse: bool,
     },
 }
 
@@ -216,11 +255,15 @@ pub type PendingValue = (Field, Option<Value>);
 pub type ReadParts = (Position, Vec<(Key, EntityState)>, Vec<PendingValue>);
 
 impl Reply {
+    pub fn asks_to_rehearse(&self) -> bool {
+        matches!(self, Self::PendingRead { rehearse: true, .. })
+    }
+
     /// `None` unless it answers a read, pipelined or not.
     pub fn into_read(self) -> Option<ReadParts> {
         match self {
             Self::Read { position, entities } => Some((position, entities, Vec::new())),
-            Self::PendingRead { position, entities, pending } => {
+            Self::PendingRead { position, entities, pending, .. } => {
                 Some((position, entities, pending))
             }
             _ => None,
@@ -363,11 +406,11 @@ impl std::fmt::Display for CallerAddress {
 }
 
 impl Call {
-    pub fn read(entities: Vec<(Key, Selection)>, at: At, is_pipelined: bool) -> Self {
-        if is_pipelined {
-            Self::PipelinedRead { entities, at }
-        } else {
-            Self::Read { entities, at }
+    /// It is pipelined unless that is `None`.
+    pub fn read(entities: Vec<(Key, Selection)>, at: At, pipelined: Option<Rehearsal>) -> Self {
+        match pipelined {
+            Some(rehearsal) => Self::PipelinedRead { entities, at, rehearsal },
+            None => Self::Read { entities, at },
         }
     }
 
@@ -401,7 +444,7 @@ impl Call {
 
     /// Makes a pipelined read a plain one, and returns whether it was.
     pub fn unpipeline(&mut self) -> bool {
-        let Self::PipelinedRead { entities, at } = self else { return false };
+        let Self::PipelinedRead { entities, at, .. } = self else { return false };
         *self = Self::Read { entities: std::mem::take(entities), at: *at };
         true
     }

@@ -5,7 +5,7 @@
 //! so they come from the data and the constants here, and never from how a build lays out its
 //! types.** To change one is to change the log's format.
 
-use crate::api::Call;
+use crate::api::{Call, PendingValue};
 use crate::query::{Query, Search};
 use crate::{
     Attributes, Changes, Condition, Conflict, Edit, Field, Key, Name, SearchRead, Selection, Test,
@@ -58,6 +58,11 @@ pub fn attribute(name: &str, value: Option<ValueRef<'_>>) -> usize {
     ATTRIBUTE_OVERHEAD + name.len() + value.map_or(0, ValueRef::size)
 }
 
+/// With its entity's key.
+pub fn pending_value((field, value): &PendingValue) -> usize {
+    field.entity.len() + attribute(&field.attribute, value.as_ref().map(crate::Value::as_ref))
+}
+
 /// What it costs to index values of these sizes under these names, on top of their bytes.
 pub fn indexing<'a>(
     attributes: &Attributes,
@@ -100,8 +105,10 @@ impl Call {
                 writes.iter().map(|it| it.entity.len() + it.changes.cost()).sum()
             }
             Self::Transact { transaction, .. } => transaction.cost(),
-            Self::Read { entities, .. } | Self::PipelinedRead { entities, .. } => {
-                entities.iter().map(|(key, it)| read(key, it)).sum()
+            Self::Read { entities, .. } => entities.iter().map(|(key, it)| read(key, it)).sum(),
+            Self::PipelinedRead { entities, rehearsal, .. } => {
+                let announced = rehearsal.announced().iter().map(pending_value);
+                entities.iter().map(|(key, it)| read(key, it)).chain(announced).sum()
             }
             Self::Search { search, .. } => search.cost(),
             Self::Import { recipe } => recipe.len(),

@@ -21,6 +21,9 @@ pub const LONGEST_PAUSE: Duration = Duration::from_millis(800);
 /// The longest that a pipelined read waits: for two other regions' chains, and the moves between them.
 pub const LONGEST_READ_WAIT: Duration = Duration::from_millis(700);
 
+/// The longest that a link is held: at the hub if it is early, or at its gateway if it is rejected.
+pub const LONGEST_LINK_WAIT: Duration = Duration::from_secs(2);
+
 /// The most that one reader's pending values may [cost](meridian_model::cost), with their keys.
 pub const PENDING_COST: usize = 4 << 10;
 

@@ -8,7 +8,7 @@ use std::rc::Rc;
 use std::time::Duration;
 
 use meridian_model::api::{
-    Ack, At, Call, CallRequest, CallResponse, Code, Error, IdempotencyKey, Reply,
+    Ack, At, Call, CallRequest, CallResponse, Code, Error, IdempotencyKey, Rehearsal, Reply,
 };
 use meridian_model::durations::{self, Scaled};
 use meridian_model::{
@@ -31,6 +31,8 @@ const CLIENTS_PER_REGION: usize = 150;
 const ZIPF: f64 = 0.99;
 const BUSIEST: usize = 10;
 const FIRST_BACKOFF: Duration = Duration::from_millis(50);
+/// As in the libraries.
+const PIPELINED_RUNS: u32 = 6;
 const FAULT: Duration = Duration::from_secs(2);
 
 #[derive(Clone, Copy, Debug, PartialEq)]
@@ -55,8 +57,8 @@ pub enum RetryPolicy {
     /// As the client library does: at once after a rejection, and by the hint after a refusal.
     Library,
     /// The same, with pipelined reads. Of every hundred callers who are given a pending value, this
-    /// many vanish. They do not count as offered.
-    Pipelined { vanishing_percent: usize },
+    /// many vanish. They do not count as offered. The libraries of 0.3.0 do not rehearse.
+    Pipelined { vanishing_percent: usize, rehearses: bool },
     /// No id, no bookmark and any gateway. Whatever it is told, it reads and tries again at once.
     Plain,
 }
@@ -108,6 +110,10 @@ struct Dispatcher {
     bookmark: Option<Bookmark>,
     /// What its last read brought.
     pending: Vec<(Field, Option<Value>)>,
+    rehearsal: Rehearsal,
+    /// Names the slot that it moves the container to.
+    slot: Key,
+    runs: u32,
     has_vanished: bool,
     result: Rc<RefCell<ContentionResult>>,
     /// Shared by all, for ids and serial numbers.
@@ -138,6 +144,12 @@ pub(crate) async fn run(sim: &Sim, load: Contention) -> ContentionResult {
             deadline: sim.now() + PROMPT,
             bookmark: None,
             pending: Vec::new(),
+            rehearsal: match load.retry_policy {
+                RetryPolicy::Pipelined { rehearses: true, .. } => Rehearsal::Offered,
+                _ => Rehearsal::None,
+            },
+            slot: format!("slot/{}", tasks.len()).into(),
+            runs: 0,
             has_vanished: false,
             result: Rc::clone(&result),
             sequence: Rc::clone(&sequence),
@@ -181,15 +193,16 @@ impl Dispatcher {
     async fn reassign(&mut self) -> Option<()> {
         let mut position = self.look(false).await?;
         loop {
-            // Even with no time, this lets the other callers that are due at this instant go first.
-            let spread = if self.think.is_zero() { 0.0 } else { 0.5 + self.rng.fraction() };
-            self.sim.sleep(self.think.scaled(spread)).await;
+            self.think().await;
             let response = self.attempt(position).await?.ok();
             let may_retry = self.retries != RetryPolicy::Plain
                 && self.pending.is_empty()
                 && response.as_ref().is_some_and(|it| !it.says_read_again());
+            // It may have met a field that is about to be known as hot.
+            let is_cold = may_retry && self.rehearsal == Rehearsal::Offered && self.may_pipeline();
             position = match response.map(|it| it.reply) {
                 Some(Reply::Transact(Outcome::Committed { .. })) => return Some(()),
+                _ if is_cold => self.look(false).await?,
                 Some(Reply::Transact(outcome)) if may_retry => outcome.position(),
                 reply => {
                     self.look(matches!(reply, Some(Reply::Transact(Outcome::Rejected { .. }))))
@@ -199,16 +212,34 @@ impl Dispatcher {
         }
     }
 
+    fn may_pipeline(&self) -> bool {
+        let RetryPolicy::Pipelined { rehearses, .. } = self.retries else { return false };
+        !rehearses || self.runs < PIPELINED_RUNS
+    }
+
+    /// Even with no time, this lets the other callers that are due at this instant go first.
+    async fn think(&mut self) {
+        self.runs += 1;
+        let spread = if self.think.is_zero() { 0.0 } else { 0.5 + self.rng.fraction() };
+        self.sim.sleep(self.think.scaled(spread)).await;
+    }
+
     async fn look(&mut self, was_rejected: bool) -> Option<Position> {
         let entities = vec![(self.container.clone(), Selection::only(["slot"]))];
         self.pending.clear();
-        let is_pipelined = !was_rejected && matches!(self.retries, RetryPolicy::Pipelined { .. });
+        let is_pipelined = !was_rejected && self.may_pipeline();
         loop {
-            let call = Call::read(entities.clone(), At::Recent, is_pipelined);
+            let pipelined = is_pipelined.then(|| self.rehearsal.clone());
+            let call = Call::read(entities.clone(), At::Recent, pipelined);
             match self.call(call).await?.map(|response| response.reply) {
                 Ok(Reply::Read { position, .. }) => return Some(position),
+                Ok(reply) if reply.asks_to_rehearse() => {
+                    self.think().await;
+                    let field = Field::new(self.container.clone(), "slot");
+                    self.rehearsal = Rehearsal::Done(vec![(field, Some(self.slot.clone().into()))]);
+                }
                 Ok(Reply::PendingRead { position, pending, .. })
-                    if let RetryPolicy::Pipelined { vanishing_percent } = self.retries =>
+                    if let RetryPolicy::Pipelined { vanishing_percent, .. } = self.retries =>
                 {
                     (self.pending, self.has_vanished) =
                         (pending, self.rng.below(100) < vanishing_percent);
@@ -223,7 +254,7 @@ impl Dispatcher {
     async fn attempt(&mut self, position: Position) -> Option<Result<CallResponse, Error>> {
         let (entity, attributes) = (self.container.clone(), Selection::only(["slot"]));
         let (sequence, reads) = (self.next(), vec![Read { entity, attributes, position }]);
-        let slot = Key::from(format!("slot/{sequence}"));
+        let slot = self.slot.clone();
         let writes = vec![
             set(WriteTarget::Key(self.container.clone()), "slot", Some(slot.clone().into())),
             set_serial(slot, sequence as i64),

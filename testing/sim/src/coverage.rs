@@ -92,6 +92,7 @@ impl PathCoverage {
             Ok(Reply::Write { .. } | Reply::Writes(_)) => "answer: global ack",
             Ok(Reply::Transact(_)) => "answer: verdict",
             Ok(Reply::Read { .. }) => "answer: read",
+            Ok(reply) if reply.asks_to_rehearse() => "answer: read, for a rehearsal",
             Ok(Reply::PendingRead { .. }) => "answer: read, with pending values",
             Ok(Reply::Search { next_page: None, count: Some(1..), values: Some(_), .. }) => {
                 "answer: search, counted, with values"

@@ -94,8 +94,11 @@ const FAMILIES: &[SeedFamily] = &[
         .reaching(&["snapshots: a write followed a lost block"]),
     family("disasters", DISASTERS, 16, 400),
     family("changes of machines", CHANGES, 4, 60),
-    family("chains", CHAINS, 16, 100)
-        .reaching(&["answer: read, with pending values", "turn: kept for a chain"]),
+    family("chains", CHAINS, 16, 100).reaching(&[
+        "answer: read, for a rehearsal",
+        "answer: read, with pending values",
+        "turn: kept for a chain",
+    ]),
     family("replaced machines", REPLACEMENTS, 32, 100)
         .reaching(&["fault: a replaced machine ran on"]),
     family("narrow links", NARROW_LINKS, 8, 200),

@@ -5,7 +5,7 @@ use std::cell::{Cell, RefCell};
 use std::rc::Rc;
 use std::time::Duration;
 
-use meridian_model::api::{Ack, At, Call, CallRequest, IdempotencyKey, Reply};
+use meridian_model::api::{Ack, At, Call, CallRequest, IdempotencyKey, Rehearsal, Reply};
 use meridian_model::{
     Field, Key, Outcome, Read, Region, RequestId, Selection, ValueRef, WriteTarget, limits,
 };
@@ -92,9 +92,11 @@ async fn overwrite(sim: &Sim, stream: Stream, length: Duration, serial: &Cell<u6
         let sequence = serial.replace(serial.get() + 1) + 1;
         let gateways = sim.plan.cluster.gateways(Region((sequence % 3) as u8));
         let call = match stream {
-            Stream::IdleReads => {
-                Call::read(vec![(ENTITY.into(), Selection::only(["holder"]))], At::Recent, true)
-            }
+            Stream::IdleReads => Call::read(
+                vec![(ENTITY.into(), Selection::only(["holder"]))],
+                At::Recent,
+                Some(Rehearsal::None),
+            ),
             Stream::Transactions => {
                 let holder = set(WriteTarget::Key(ENTITY.into()), "holder", Some("stream".into()));
                 let receipt = set_serial(format!("receipt/{sequence}").into(), sequence as i64);
@@ -158,7 +160,8 @@ async fn compete(
     while sim.now() < start + length {
         let entities = vec![(entity.clone(), attributes.clone())];
         let is_pipelined = claim == Claim::HolderInChain && !was_rejected;
-        let read = ask(Call::read(entities, At::Recent, is_pipelined)).await;
+        let read =
+            ask(Call::read(entities, At::Recent, is_pipelined.then_some(Rehearsal::None))).await;
         let Some((position, seen, mut pending)) = read.and_then(Reply::into_read) else { continue };
         if claim == Claim::HolderOutOfTurn {
             pending.push((Field::new(ENTITY, holder), seen[0].1.value(holder).cloned()));

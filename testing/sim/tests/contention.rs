@@ -75,7 +75,10 @@ fn assert_commits_go_on(storm: Contention) {
 }
 
 fn chained(vanishing_percent: usize) -> Contention {
-    Contention { retry_policy: RetryPolicy::Pipelined { vanishing_percent }, ..storm() }
+    Contention {
+        retry_policy: RetryPolicy::Pipelined { vanishing_percent, rehearses: false },
+        ..storm()
+    }
 }
 
 /// Of all the workload's containers. With one commit in each turn, at most 81% could commit, and the

@@ -103,7 +103,8 @@ class Client(Core[Connections]):
         it may be shown what the transaction before it has written but not yet committed, and is
         run again if that one fails. What it returns or raises is kept back until all that it saw
         is known to be true. This is not the default, because meanwhile `body` may see a state that
-        never existed, and must not loop on that. `journal/chains.md` has the measurements.
+        never existed, and must not loop on that. `journal/chains.md` has the measurements. On such
+        an attribute `body` is first run as a rehearsal, whose values others may be shown.
         """
         attempt = Attempt(self, recent, pipelined)
         while True:

@@ -14,6 +14,9 @@ to write, adds nothing to the log, and cannot be starved by writers.
 A pipelined run may be given values that have yet to commit. It sees them in place of the
 snapshot's, and commits on condition that they are there. However such a run ends, it is checked by
 a transaction. That follows their writers into the log, and lets their chain go on.
+
+The first pipelined run on a hot attribute is a rehearsal. What it writes is not sent, but is
+announced with the next run's reads, so that other callers need not wait for that run.
 """
 
 import copy
@@ -58,7 +61,7 @@ from ._types import (
 )
 from ._updates import Condition, Update
 
-_PIPELINED_RUNS = 3
+_PIPELINED_RUNS = 6
 """Later runs take no pending values, so that others' failures cannot use up the attempts."""
 
 _MOST_HITS = 1_000
@@ -127,6 +130,8 @@ class BaseAttempt:
         self._deadline = time.monotonic() + client._timeout
         self._runs, self._has_ended = 1, False
         self._anchor, self._is_pipelined = "", pipelined
+        self._rehearsal: Json = {"may_rehearse": True}
+        """What a pipelined read says of rehearsing."""
         self._lock = threading.RLock()
         """A function may hand its attempt to other threads. Their calls take turns."""
         self._start(None, {})
@@ -175,7 +180,7 @@ class BaseAttempt:
         """A rejection may have brought the turn, and then there is nobody to wait for."""
         self._snapshot, self._known = snapshot, known
         may_wait = snapshot is None and not rejected and self._runs <= _PIPELINED_RUNS
-        self._may_assume = self._is_pipelined and may_wait
+        self._may_assume, self._is_rehearsal = self._is_pipelined and may_wait, False
         self._assumed: dict[tuple[str, str], Value | None] = {}
         """The pending values that it has been given, by entity and attribute."""
         self._seen: dict[str, _View] = {}
@@ -229,15 +234,24 @@ class BaseAttempt:
         unknown = [key for key in keys if not self._knows(key, names)]
         # The first read to be answered chooses the snapshot. One that raced it is asked again.
         while unknown or self._snapshot is None:
-            pipelined = given(pipelined=self._may_assume or None)
+            pipelined = {"pipelined": True, **self._rehearsal} if self._may_assume else {}
             prepared = self._client._read(unknown, names, self._at(latest) | pipelined)
-            found = yield from self._deliver(prepared)
+            try:
+                found = yield from self._deliver(prepared)
+            except Invalid:
+                # An older gateway knows no rehearsals, and an announcement may be too large.
+                if len(pipelined) <= 1:
+                    raise
+                self._rehearsal = {}
+                continue
             self._require_unended()
             if self._snapshot in (None, found.position):
                 if self._unchecked is not None:
                     self._unchecked.append((unknown, names))
                 self._snapshot, unknown = found.position, []
                 assert prepared._answer is not None
+                if prepared._answer.get("rehearse"):
+                    self._may_assume, self._is_rehearsal = False, True
                 self._learn(found, names, prepared._answer.get("pending", []))
         return self._snapshot
 
@@ -381,12 +395,29 @@ class BaseAttempt:
                 return None
             raise
         if self._writes or self._conditions:
+            if self._is_rehearsal and not self._is_exhausted():
+                self._end_rehearsal()
+                return None
             position = yield from self._commit()
         elif self._assumptions():
             position = yield from self._confirm()
         else:
             position = (self._snapshot or 0) if (yield from self._check()) else None
         return None if position is None else Transacted(value, position, self._runs)
+
+    def _end_rehearsal(self) -> None:
+        """Readies a run that announces what this one has set of the attributes that it read."""
+        left = {
+            (key, name): value
+            for write in self._writes
+            if isinstance(key := write["entity"], str) and key in self._seen
+            for name, value in write.get("set", {}).items()
+            if not self._seen[key].whole and self._seen[key].covers([name])
+        }
+        announced = [{"entity": k, "attribute": name, "value": v} for (k, name), v in left.items()]
+        self._rehearsal = given(announced=announced or None)
+        self._runs += 1
+        self._start(None, {})
 
     def _assumptions(self) -> list[Json]:
         """A test for each pending value that the run has read."""
@@ -437,7 +468,11 @@ class BaseAttempt:
         if self._is_exhausted():
             raise Contended(self._runs, outcome)
         self._runs += 1
-        if isinstance(outcome, Rejected) and _lists_every_change(outcome) and not self._assumed:
+        is_offering = self._may_assume and "may_rehearse" in self._rehearsal
+        if isinstance(outcome, Rejected) and is_offering and not outcome.read_again:
+            # What it read may be turning hot, and a retry with no read would miss its chain.
+            self._start(None, {})
+        elif isinstance(outcome, Rejected) and _lists_every_change(outcome) and not self._assumed:
             # The list covers only what this run read. An entity's removal comes first in it.
             for conflict in outcome.conflicts:
                 self._seen.get(conflict.entity, _View()).correct(conflict)

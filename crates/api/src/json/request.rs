@@ -3,13 +3,13 @@
 use std::collections::BTreeSet;
 
 use meridian_model::api::{
-    Ack, Call, CallRequest, Error, IdempotencyKey, PageToken, PlainWrite, WatchOptions,
+    Ack, Call, CallRequest, Error, IdempotencyKey, PageToken, PlainWrite, Rehearsal, WatchOptions,
 };
 use meridian_model::query::{KeyFilter, Search};
 use meridian_model::shedding::CallFamily;
 use meridian_model::{
-    Bookmark, Buckets, Changes, Key, Position, RequestId, ScanCursor, ScanQuestion, Selection,
-    Transaction, limits,
+    Bookmark, Buckets, Changes, Field, Key, Name, Position, RequestId, ScanCursor, ScanQuestion,
+    Selection, Transaction, limits,
 };
 use serde::Deserialize;
 
@@ -248,7 +248,17 @@ body!(ReadBody {
     at_least: Option<u64>,
     latest: Option<bool>,
     pipelined: Option<bool>,
+    may_rehearse: Option<bool>,
+    announced: Option<BoundedList<StrictObject<AnnouncedJson>>>,
 });
+
+#[derive(Deserialize)]
+#[serde(deny_unknown_fields)]
+struct AnnouncedJson {
+    entity: Key,
+    attribute: Name,
+    value: Option<Scalar>,
+}
 
 fn read(body: ReadBody) -> Result<CallRequest, Error> {
     let at = snapshot(body.at, body.at_time.as_deref(), body.at_least, body.latest == Some(true))?;
@@ -268,7 +278,13 @@ fn read(body: ReadBody) -> Result<CallRequest, Error> {
         )));
     }
     let entities = keys.into_iter().map(|key| (key, selection.clone())).collect();
-    request(Call::read(entities, at, body.pipelined == Some(true)), body.bookmark, body.timeout_ms)
+    let announced = items(body.announced).map(|StrictObject(it)| {
+        (Field { entity: it.entity, attribute: it.attribute }, it.value.map(|value| value.0))
+    });
+    let [is_pipelined, may_rehearse] =
+        [body.pipelined, body.may_rehearse].map(|it| it == Some(true));
+    let pipelined = Rehearsal::of_request(is_pipelined, may_rehearse, announced.collect())?;
+    request(Call::read(entities, at, pipelined), body.bookmark, body.timeout_ms)
 }
 
 body!(SearchBody {

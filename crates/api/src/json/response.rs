@@ -79,7 +79,11 @@ impl Serialize for ResponseBody<'_> {
                 page(&mut map, *position, "entities", &bulk::entities(entities, false))?;
                 json!({})
             }
-            Reply::PendingRead { position, entities, pending } => {
+            Reply::PendingRead { position, entities, rehearse: true, .. } => {
+                page(&mut map, *position, "entities", &bulk::entities(entities, false))?;
+                json!({"rehearse": true})
+            }
+            Reply::PendingRead { position, entities, pending, .. } => {
                 page(&mut map, *position, "entities", &bulk::entities(entities, false))?;
                 let pending = pending.iter().map(|(field, it)| found(field, it.as_ref(), false));
                 json!({"pending": Json::from_iter(pending)})

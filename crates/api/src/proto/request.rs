@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use meridian_model::api::{
-    Ack, Call, CallRequest, Error, IdempotencyKey, PageToken, PlainWrite, WatchOptions,
+    Ack, Call, CallRequest, Error, IdempotencyKey, PageToken, PlainWrite, Rehearsal, WatchOptions,
 };
 use meridian_model::query::Search;
 use meridian_model::shedding::{CallFamily, Stage, Ticket};
@@ -169,7 +169,14 @@ fn write_call(call: &Call, out: &mut ProtoWriter<'_>) {
             out.put(2, conditions).put(3, writes).put(12, idempotency_key)
         }
         Call::Read { entities, at } => out.put(1, entities).put(2, at),
-        Call::PipelinedRead { entities, at } => out.put(1, entities).put(2, at).put(3, &true),
+        Call::PipelinedRead { entities, at, rehearsal } => {
+            out.put(1, entities).put(2, at).put(3, &true);
+            match rehearsal {
+                Rehearsal::None => out,
+                Rehearsal::Offered => out.put(4, &true),
+                Rehearsal::Done(announced) => out.put(5, announced),
+            }
+        }
         Call::Search { search, limit, page, at } => {
             let Search {
                 equals,
@@ -214,7 +221,10 @@ fn read_request(number: usize, it: &ProtoReader<'_>) -> Decoded<CallRequest> {
             let transaction = Transaction { reads, searches, conditions, writes, key_scope };
             Call::Transact { idempotency_key: it.get(12)?, transaction }
         }
-        READ => Call::read(it.get(1)?, it.get(2)?, it.get(3)?),
+        READ => {
+            let pipelined = Rehearsal::of_request(it.get(3)?, it.get(4)?, it.get(5)?)?;
+            Call::read(it.get(1)?, it.get(2)?, pipelined)
+        }
         SEARCH => {
             let search = Search {
                 equals: it.get(1)?,

@@ -147,8 +147,8 @@ fn write_response(response: &CallResponse, out: &mut ProtoWriter<'_>) {
             out.put(6, &response.says_read_again())
         }
         Reply::Read { position, entities } => out.put(1, position).put(2, entities),
-        Reply::PendingRead { position, entities, pending } => {
-            out.put(1, position).put(2, entities).put(3, pending)
+        Reply::PendingRead { position, entities, pending, rehearse } => {
+            out.put(1, position).put(2, entities).put(3, pending).put(4, &rehearse.then_some(true))
         }
         Reply::Search { position, entities, next_page, values, count } => {
             out.put(1, position).put(2, entities).put(3, next_page).put(4, values).put(5, count)
@@ -178,9 +178,12 @@ fn read_response(number: usize, it: &ProtoReader<'_>) -> Decoded<CallResponse> {
         WRITE => Reply::Write { position: it.get(1)? },
         WRITES => Reply::Writes(it.get(1)?),
         TRANSACT => Reply::Transact(Outcome::read(it)?),
-        READ if it.has(3) => {
-            Reply::PendingRead { position: it.get(1)?, entities: it.get(2)?, pending: it.get(3)? }
-        }
+        READ if it.has(3) || it.has(4) => Reply::PendingRead {
+            position: it.get(1)?,
+            entities: it.get(2)?,
+            pending: it.get(3)?,
+            rehearse: it.get(4)?,
+        },
         READ => Reply::Read { position: it.get(1)?, entities: it.get(2)? },
         SEARCH => Reply::Search {
             position: it.get(1)?,

@@ -72,6 +72,7 @@ fn malformed_json_is_invalid_and_the_message_says_why() {
         write    | {"entity": "e", "set": {}, "id": ["c", 1]}             | id: invalid type
         write    | {"entity": "e", "id": {"client": "c", "sequence": -1}} | id.sequence
         read     | {"entities": "e"}                                      | expected an array
+        read     | {"entities": ["a"], "may_rehearse": true}              | only if it is `pipelined`
         read     | {"entities": [], "at": 1, "latest": true}              | at most one
         read     | {"entities": [], "at": 1, "at_time": "2027-01-05"}    | at most one
         read     | {"entities": [], "at_time": "2027-01-05 14:30"}       | is not a time like

@@ -5,31 +5,39 @@
 //! sequencer's queue, the next reader is given the values that it sets, and so on. So a wrong value costs
 //! an attempt, and the certifier needs to know nothing of chains.
 //!
-//! **Values are shown before they commit only if their transaction has itself assumed a pending one,**
-//! since no other can be a link.
+//! **Values are shown before they commit only if their caller has announced them, or their transaction has
+//! itself assumed a pending one,** since no other can be a link.
 //!
 //! While nobody is queued, a chain needs no turn. Otherwise it takes a place in the queue with a *bid*,
 //! which is a link that is declined. The place belongs to the chain, and not to that link's caller. The
 //! chain keeps its turn for up to [`VISIT`], and each link says in its claim whether more follow.
 //!
+//! Callers who have announced what they will write need not go one at a time: see [`EarlyLinks`]. They form a
+//! *line*, in which only the head waits for the chain's values. The newest is the head, so those who run out
+//! of time are at the end, where nobody depends on them.
+//!
 //! While no values are known, one reader at a time goes ahead with none, and takes turns as others do.
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::VecDeque;
 use std::time::Duration;
 
-use meridian_model::{
-    Changes, Decline, Field, Instant, Name, Outcome, Position, Value, ValueRef, cost,
-};
+use meridian_model::api::PendingValue;
+use meridian_model::{Changes, Decline, Field, Instant, Outcome, Position, Value};
 use meridian_protocol::CorrelationId;
-use meridian_protocol::flat::{
-    FlatCondition, FlatEdit, FlatTarget, FlatTest, FlatTransaction, FlatWrite,
+use meridian_protocol::flat::{FlatTransaction, FlatWrite};
+use meridian_protocol::records::ReplyTo;
+use meridian_protocol::turns::{
+    LONGEST_LINK_WAIT, LONGEST_READ_WAIT, PENDING_COST, TurnSignal, TurnUse,
 };
-use meridian_protocol::turns::{LONGEST_READ_WAIT, PENDING_COST, TurnSignal, TurnUse};
 
-use super::TurnSignals;
+use super::early_links::{EarlyLinks, HeldLink, MOST_EARLY, PATIENCE};
+use super::values::{ValueHash, Values};
 use super::wait_queue::{GRACE, MAX_QUEUED, WaitQueue};
+use super::{Submitted, TurnSignals};
 
 const VISIT: Duration = Duration::from_millis(150);
+/// A reader goes ahead of those who came before it, unless it has this much less time left.
+const TIME_SLACK: Duration = Duration::from_millis(100);
 /// Once so many readers in a row have sent nothing, a crowd behind them is taken to be idle too.
 const IDLE_AFTER_LAPSES: u8 = 3;
 const CROWD: usize = MAX_QUEUED / 4;
@@ -49,79 +57,29 @@ struct WaitingReader {
     caller: Caller,
     since: Instant,
     until: Instant,
+    line: Option<Line>,
 }
 
-/// What some of the hot entity's attributes hold. It is empty if the hot attribute's value is not known.
-#[derive(Clone, Debug, Default)]
-struct Values(BTreeMap<Name, Option<Value>>);
+/// A reader who has announced its values, and the early links that are to follow it.
+#[derive(Debug)]
+struct Line {
+    announced: ValueHash,
+    /// What the last of them has announced.
+    end: (ValueHash, Values),
+}
 
-impl Values {
-    /// Adds these. Forgets every value if they come to too much, or lack the hot attribute's.
-    fn with<'a>(
-        mut self,
-        field: &Field,
-        values: impl Iterator<Item = (&'a str, Option<ValueRef<'a>>)>,
-    ) -> Self {
-        let cost = |name: &str, value| field.entity.len() + cost::attribute(name, value);
-        let mut added = 0;
-        for (name, value) in values {
-            added += cost(name, value);
-            if added > PENDING_COST {
-                return Self::default();
-            }
-            self.0.insert(name.into(), value.map(ValueRef::to_owned));
-        }
-        let costs = self.0.iter().map(|(name, it)| cost(name, it.as_ref().map(Value::as_ref)));
-        let is_usable =
-            costs.sum::<usize>() <= PENDING_COST && self.0.contains_key(&field.attribute);
-        if is_usable { self } else { Self::default() }
-    }
-
-    /// What the transaction leaves, as far as that can be told before it is certified.
-    fn after(mut self, field: &Field, transaction: &FlatTransaction<'_>) -> Self {
-        for intent in &transaction.intents {
-            if !matches!(intent.target, FlatTarget::Key(key) if key == &*field.entity) {
-                continue;
-            }
-            if intent.remove {
-                return Self::default();
-            }
-            for &(name, edit) in transaction.edits(intent) {
-                let known = match edit {
-                    FlatEdit::Set(value) => Some((name, Some(value))),
-                    FlatEdit::Remove => Some((name, None)),
-                    _ => None,
-                };
-                self.0.remove(name);
-                self = self.with(field, known.into_iter());
-                if !self.are_known() {
-                    return self;
-                }
-            }
-        }
-        self
-    }
-
-    fn are_known(&self) -> bool {
-        !self.0.is_empty()
-    }
-
-    /// Whether the transaction assumes these values and no others. `None` if it assumes none at all.
-    fn lead_to(&self, entity: &str, transaction: &FlatTransaction<'_>) -> Option<bool> {
-        let matches = transaction.conditions.iter().filter_map(|row| match row {
-            FlatCondition::Test(field, FlatTest::Pending(assumed)) if field.entity == entity => {
-                let pending = self.0.get(field.attribute);
-                Some(pending.is_some_and(|it| it.as_ref().map(Value::as_ref) == *assumed))
-            }
-            _ => None,
-        });
-        matches.reduce(|all, is_same| all && is_same)
-    }
+/// What chains have to send.
+#[derive(Debug, Default)]
+pub(super) struct Outbox {
+    pub signals: TurnSignals,
+    /// For the sequencer, in this order.
+    pub proposals: Vec<Submitted>,
 }
 
 #[derive(Debug, Default)]
 pub(super) struct Chain {
     readers: VecDeque<WaitingReader>,
+    early: EarlyLinks,
     last_joined: Instant,
     /// As the last verdict left them, and as they were before that.
     committed: Values,
@@ -145,22 +103,36 @@ pub(super) struct Chain {
     lapses: u8,
     /// When a turn last ended for lack of time, with readers left.
     overflowed: Instant,
+    /// How many links have joined the sequencer's queue since they were last counted.
+    pub(super) new_links: usize,
 }
 
 impl Chain {
     pub(super) fn waiting(&self) -> usize {
-        self.readers.len()
+        self.readers.len() + self.early.len()
     }
 
     pub(super) fn is_idle(&self, now: Instant) -> bool {
-        self.readers.is_empty() && now >= self.last_joined + KEPT_FOR
+        self.waiting() == 0 && now >= self.last_joined + KEPT_FOR
     }
 
     /// Returns `false` if there is no room. Follow it with [`Chain::advance`], as those below.
-    pub(super) fn join(&mut self, now: Instant, caller: Caller, timeout: Duration) -> bool {
+    pub(super) fn join(
+        &mut self,
+        now: Instant,
+        field: &Field,
+        (caller, timeout): (Caller, Duration),
+        announced: &[PendingValue],
+    ) -> bool {
+        let own = announced.iter().filter(|(it, _)| it.entity == field.entity);
+        let own = own.map(|(it, value)| (&*it.attribute, value.as_ref().map(Value::as_ref)));
+        let announced = Values::default().with(field, own);
+        let line =
+            announced.hash(field).map(|hash| Line { announced: hash, end: (hash, announced) });
         let has_room = self.readers.len() < MAX_QUEUED;
         let until = now + timeout.min(LONGEST_READ_WAIT);
-        self.readers.extend(has_room.then_some(WaitingReader { caller, since: now, until }));
+        let reader = WaitingReader { caller, since: now, until, line };
+        self.readers.extend(has_room.then_some(reader));
         self.last_joined = now;
         has_room
     }
@@ -179,32 +151,93 @@ impl Chain {
         let has_the_way =
             self.turn(queue).is_some() || !queue.is_wanted_after(now, self.spent_turn);
         let is_overtaken = self.is_overtaken && !self.undecided.is_empty();
-        has_the_way && !is_overtaken && self.tip().are_known() && self.undecided.len() < MAX_QUEUED
+        has_the_way
+            && !is_overtaken
+            && self.tip().are_known()
+            && self.undecided.len() < 2 * MOST_EARLY
     }
 
-    /// A transaction on the field is joining the sequencer's queue. Returns whether it is the next link.
+    /// A transaction on the field has come. It is held if it is early, and there is room for that.
     pub(super) fn on_proposal(
+        &mut self,
+        now: Instant,
+        (field, queue): (&Field, &mut WaitQueue),
+        (submitted, has_room): (Submitted, bool),
+        outbox: &mut Outbox,
+    ) {
+        if self.early.holds(&submitted) {
+            return;
+        }
+        let (assumes, leaves) = {
+            let mut transaction = FlatTransaction::default();
+            let read = submitted.proposal.command.read(&mut transaction);
+            let assumed = read.map(|_| Values::assumed_by(field, &transaction)).unwrap_or_default();
+            (assumed.hash(field), assumed.after(field, &transaction).hash(field))
+        };
+        assumes.inspect(|assumes| self.early.on_link(*assumes, leaves));
+        let is_next = self.may_go_on(now, queue) && assumes == self.tip().hash(field);
+        let is_early = |value: &ValueHash| {
+            !is_next
+                && self
+                    .early
+                    .to_be_left()
+                    .chain(announcements(&self.readers))
+                    .any(|it| it == *value)
+        };
+        let ready = match (assumes.filter(is_early), submitted.proposal.caller.turn_claim) {
+            (Some(assumes), Some(claim)) => {
+                // The rest of its caller's time is for the verdict.
+                let until = now + claim.timeout().min(LONGEST_LINK_WAIT) * 3 / 4;
+                self.early.hold(HeldLink { assumes, leaves, until, submitted }, has_room)
+            }
+            _ => Some(submitted),
+        };
+        ready.into_iter().for_each(|it| self.submit(now, (field, queue), it, outbox));
+    }
+
+    /// Sends a transaction to the sequencer, with its claim completed if it is a link or a bid.
+    fn submit(
+        &mut self,
+        now: Instant,
+        (field, queue): (&Field, &mut WaitQueue),
+        mut submitted: Submitted,
+        outbox: &mut Outbox,
+    ) {
+        let proposal = &mut *submitted.proposal;
+        if let ReplyTo { gateway, correlation_id, turn_claim: Some(claim) } = &mut proposal.caller {
+            let mut transaction = FlatTransaction::default();
+            if proposal.command.read(&mut transaction).is_ok() {
+                let link = ((*gateway, *correlation_id), &transaction);
+                self.extend(now, (field, queue), link, &mut claim.turn);
+            }
+        }
+        outbox.proposals.push(submitted);
+    }
+
+    fn extend(
         &mut self,
         now: Instant,
         (field, queue): (&Field, &mut WaitQueue),
         (caller, transaction): (Caller, &FlatTransaction<'_>),
         turn_use: &mut TurnUse,
-    ) -> bool {
+    ) {
         if self.undecided.contains(&caller) {
-            return false;
+            return;
         }
         let Some(follows) = self.tip().lead_to(&field.entity, transaction) else {
             self.awaited_until.take_if(|_| !self.committed.are_known());
-            return false;
+            return;
         };
         let (follows, turn) = (follows && self.may_go_on(now, queue), self.turn(queue));
         if turn.is_none() && !queue.has_place_for_chain(self.spent_turn) {
             (*turn_use, self.bid, self.extended) = (TurnUse::BID, Some(caller), Some(now));
             self.awaited_until.take_if(|_| self.undecided.is_empty());
+            self.lapses = 0;
         }
         if !follows {
-            return false;
+            return;
         }
+        self.new_links += 1;
         self.pending = self.tip().clone().after(field, transaction);
         self.undecided.push(caller);
         (self.extended, self.awaited_until) = (Some(now), None);
@@ -213,15 +246,58 @@ impl Chain {
             queue.note_turn_taken();
             self.visit.take_if(|(last, _)| *last != turn);
             let (_, began) = *self.visit.get_or_insert((turn, now));
-            let has_more = self.may_go_on(now, queue) && !self.readers.is_empty();
-            if has_more && (now - began < VISIT || !queue.is_wanted_after(now, Some(turn))) {
+            let may_go_on = self.may_go_on(now, queue);
+            let has_more = may_go_on && !self.readers.is_empty();
+            // Those who can go side by side take no longer in the next turn, so they do not prolong this one.
+            let can_wait =
+                self.early.may_hand_on() && self.readers.iter().all(|it| it.line.is_some());
+            let has_time =
+                (now - began < VISIT && !can_wait) || !queue.is_wanted_after(now, Some(turn));
+            let mut next = announcements(&self.readers).take(1).chain(self.tip().hash(field));
+            if (has_more && has_time) || (may_go_on && next.any(|it| self.early.follow(it))) {
                 *turn_use = TurnUse::Continues(turn);
             } else {
                 (*turn_use, self.spent_turn) = (TurnUse::Ends(turn), Some(turn));
                 self.overflowed = if has_more { now } else { self.overflowed };
             }
         }
-        true
+    }
+
+    /// Sends on the early links whose predecessors have gone, or will not.
+    fn release_early_links(
+        &mut self,
+        now: Instant,
+        (field, queue): (&Field, &mut WaitQueue),
+        outbox: &mut Outbox,
+    ) {
+        self.early.expire(now);
+        loop {
+            let tip = self.tip().hash(field).filter(|_| self.may_go_on(now, queue));
+            let Some(link) = self.early.release(now, tip, announcements(&self.readers)) else {
+                return;
+            };
+            self.submit(now, (field, queue), link, outbox);
+        }
+    }
+
+    /// Joins the lines of the readers who have announced their values. The head of each that goes behind
+    /// another is given the values at that one's end, and stops waiting.
+    fn join_lines(&mut self, now: Instant, field: &Field, signals: &mut TurnSignals) {
+        let Some(first) = self.readers.iter().position(|it| it.line.is_some()) else { return };
+        while self.early.may_hand_on()
+            && let Some(next) =
+                (first + 1..self.readers.len()).find(|at| self.readers[*at].line.is_some())
+        {
+            if self.readers[next].until + TIME_SLACK >= self.readers[first].until {
+                self.readers.swap(first, next);
+            }
+            let behind = self.readers.remove(next).expect("it was just found");
+            let lines = self.readers[first].line.as_mut().zip(behind.line);
+            let (ahead, Line { announced, end }) = lines.expect("both have lines");
+            let (assumes, values) = std::mem::replace(&mut ahead.end, end);
+            signals.push((behind.caller.0, behind.caller.1, values.signal(field)));
+            self.early.expect(now, (assumes, announced), true);
+        }
     }
 
     /// A link that fails takes its successors with it, and so does anybody else's commit.
@@ -259,9 +335,9 @@ impl Chain {
         &mut self,
         now: Instant,
         (field, queue): (&Field, &mut WaitQueue),
-        signals: &mut TurnSignals,
+        outbox: &mut Outbox,
     ) -> Instant {
-        let mut tell = |(gateway, id): Caller, signal| signals.push((gateway, id, signal));
+        self.release_early_links(now, (field, queue), outbox);
         // A proposal may be dropped before it is logged, and then it has no verdict.
         let quiet_for = self.extended.map_or(Duration::MAX, |it| now - it);
         if quiet_for >= queue.longest_verdict() {
@@ -269,16 +345,22 @@ impl Chain {
         }
         let has_lapsed = self.awaited_until.take_if(|until| now >= *until).is_some();
         let has_bid = self.bid.is_some() || queue.has_place_for_chain(self.spent_turn);
+        let (may_go_on, tip) = (self.may_go_on(now, queue), self.tip().hash(field));
+        let is_awaiting = self.awaited_until.is_some()
+            || (may_go_on && tip.is_some_and(|it| self.early.follow(it)));
+        // Otherwise the chain may yet have to bid, and whoever does that leaves nothing.
+        if (may_go_on && !is_awaiting) || (has_bid && !may_go_on && self.turn(queue).is_none()) {
+            self.join_lines(now, field, &mut outbox.signals);
+        }
+        let mut tell = |(gateway, id): Caller, signal| outbox.signals.push((gateway, id, signal));
         // A bid assumes a value that has been replaced by another, so that it cannot spoil a turn.
-        let differs =
-            |it: &&Values| it.0.get(&field.attribute) != self.tip().0.get(&field.attribute);
+        let differs = |it: &&Values| it.hash(field) != tip;
         let unknown = Values::default();
         let stale =
             [&self.committed, &self.superseded].into_iter().find(differs).unwrap_or(&unknown);
         let has_no_place =
             !has_bid && (stale.are_known() || !queue.has_place_after(now, self.spent_turn));
-        let may_go_on = self.may_go_on(now, queue);
-        let next = if self.awaited_until.is_some() {
+        let next = if is_awaiting {
             None
         } else if may_go_on {
             self.readers.pop_front().map(|reader| (reader, self.tip()))
@@ -286,12 +368,12 @@ impl Chain {
             // The newest has the most time to wait for a turn.
             self.readers.pop_back_if(|_| has_no_place).map(|reader| (reader, stale))
         };
-        if let Some((reader, Values(values))) = next {
-            let value = |(name, it): (&Name, &Option<Value>)| {
-                (Field::new(&*field.entity, &**name), it.clone())
-            };
-            tell(reader.caller, TurnSignal::Pending(values.iter().map(value).collect()));
-            self.awaited_until = Some(now + GRACE);
+        if let Some((reader, values)) = next {
+            tell(reader.caller, values.signal(field));
+            let link = tip.zip(reader.line.map(|it| it.announced)).filter(|_| may_go_on);
+            link.inspect(|link| self.early.expect(now, *link, false));
+            let is_followed = link.is_some_and(|(_, announced)| self.early.follow(announced));
+            self.awaited_until = Some(now + if is_followed { PATIENCE } else { GRACE });
         }
         self.lapses = self.lapses.saturating_add(has_lapsed.into());
         let is_idle_crowd = self.lapses >= IDLE_AFTER_LAPSES && self.readers.len() >= CROWD;
@@ -309,6 +391,11 @@ impl Chain {
             !is_overdue && !is_unused
         });
         let look_again = self.awaited_until.unwrap_or(now + GRACE);
-        self.readers.iter().map(|it| it.until.min(look_again)).min().unwrap_or(Instant::NEVER)
+        let waits = self.readers.iter().map(|it| it.until.min(look_again));
+        waits.fold(self.early.wake_at(), Instant::min)
     }
+}
+
+fn announcements(readers: &VecDeque<WaitingReader>) -> impl Iterator<Item = ValueHash> {
+    readers.iter().filter_map(|it| Some(it.line.as_ref()?.announced))
 }

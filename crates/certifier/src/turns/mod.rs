@@ -21,23 +21,26 @@
 
 mod chain;
 mod decaying_count;
+mod early_links;
 mod pause;
+mod values;
 mod wait_queue;
 
 use std::collections::btree_map::Entry;
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-use meridian_model::{Conflict, Field, Instant, LogTime, Outcome, Position, Region};
-use meridian_protocol::CorrelationId;
-use meridian_protocol::flat::{FlatTransaction, FlatVerdict, FlatVerdictBatch, PackedProposal};
+use meridian_model::api::PendingValue;
+use meridian_model::{Conflict, Field, Instant, LogTime, Outcome, Peer, Position, Region};
+use meridian_protocol::flat::{FlatVerdict, FlatVerdictBatch, PackedProposal};
 use meridian_protocol::records::ReplyTo;
 use meridian_protocol::status::Hotspot;
 use meridian_protocol::turns::{
     LONGEST_READ_WAIT, TurnClaim, TurnRequest, TurnSignal, TurnUse, WHOLE_ENTITY, WaitQueueId,
 };
+use meridian_protocol::{CorrelationId, Premise};
 
-use self::chain::Chain;
+use self::chain::{Chain, Outbox};
 use self::decaying_count::DecayingCount;
 use self::pause::{STARVED_BY_BLIND_WRITES, STARVED_BY_TURNS, WritePause};
 use self::wait_queue::{HubTime, WaitQueue};
@@ -49,7 +52,12 @@ use crate::window::MAX_ROUND_TRIP;
 const MAX_TRACKED: usize = 2_048;
 /// How many may have a chain in progress. Readers of any other are given no pending values.
 const MAX_CHAINS: usize = 256;
-pub const TURNS_BYTES: usize = MAX_TRACKED * wait_queue::BYTES + MAX_CHAINS * chain::BYTES;
+/// While this many callers wait in all the chains, no announcement is kept and no early link is held. Nor
+/// is a link whose budget is larger.
+const MAX_EARLY: usize = 2_048;
+const EARLY_BYTES: usize = 8 << 10;
+pub const TURNS_BYTES: usize =
+    MAX_TRACKED * wait_queue::BYTES + MAX_CHAINS * chain::BYTES + MAX_EARLY * EARLY_BYTES;
 /// How many hot fields are sent to gateways.
 const HOT_FIELDS: usize = 512;
 /// How many conflicts of one rejection are counted.
@@ -64,6 +72,14 @@ const FORGOTTEN_BELOW: f64 = 0.05;
 
 /// Signals to send, each with its gateway's number and the correlation id of its request.
 pub type TurnSignals = Vec<(u16, CorrelationId, TurnSignal)>;
+
+/// A proposal with a turn claim, as its gateway sent it.
+#[derive(Debug)]
+pub struct Submitted {
+    pub from: Peer,
+    pub premise: Premise,
+    pub proposal: Box<PackedProposal>,
+}
 
 /// The fields whose blind writers are to wait, each for how long from now.
 type Pauses = Vec<(Field, Duration)>;
@@ -146,7 +162,7 @@ pub struct TurnScheduler {
     reviewed: LogTime,
     hottest: Vec<Hotspot>,
     round_trip: Duration,
-    signals: TurnSignals,
+    outbox: Outbox,
     pauses: Pauses,
     wake_at: Instant,
 }
@@ -190,7 +206,7 @@ impl TurnScheduler {
                     at,
                     (verdict, batch.key(verdict).id.0),
                     claim,
-                    &mut self.signals,
+                    &mut self.outbox.signals,
                 );
                 if entry.queue.is_beaten() {
                     entry.pause_writers(now, self.round_trip, &mut self.pauses);
@@ -200,30 +216,32 @@ impl TurnScheduler {
         // After all the verdicts, so that a released caller learns of the whole fold's writes.
         for claim in batch.verdicts.iter().filter_map(|verdict| verdict.caller.turn_claim) {
             if let Some(ContendedField { queue, .. }) = self.fields.get_mut(&claim.wait_queue) {
-                queue.advance(at, self.round_trip, &mut self.signals);
+                queue.advance(at, self.round_trip, &mut self.outbox.signals);
                 self.wake_at = self.wake_at.min(queue.wake_at());
             }
             self.advance_chain(now, claim.wait_queue);
         }
     }
 
-    /// Call it as a proposal joins the sequencer's queue. If it is a link of a chain, this completes its
-    /// claim, and hands its values on.
-    pub fn on_proposal(&mut self, now: Instant, proposal: &mut PackedProposal) {
-        let ReplyTo { gateway, correlation_id, turn_claim: Some(claim) } = &mut proposal.caller
-        else {
-            return;
+    /// Takes a proposal that has come for the sequencer. It is among the next [proposals](Self::take_proposals),
+    /// unless it is an early link of a chain.
+    pub fn on_proposal(&mut self, now: Instant, submitted: Submitted) {
+        let id = submitted.proposal.caller.turn_claim.map(|claim| claim.wait_queue);
+        let Some(id) = id.filter(|id| self.chain(*id).is_some()) else {
+            return self.outbox.proposals.push(submitted);
         };
-        let mut transaction = FlatTransaction::default();
-        if let Some((entry, chain)) = self.chain(claim.wait_queue)
-            && proposal.command.read(&mut transaction).is_ok()
-        {
-            let link = ((*gateway, *correlation_id), &transaction);
-            if chain.on_proposal(now, (&entry.field, &mut entry.queue), link, &mut claim.turn) {
-                entry.links.add();
-            }
-            self.advance_chain(now, claim.wait_queue);
-        }
+        let has_room =
+            submitted.proposal.budget as usize <= EARLY_BYTES && self.has_room_for_early_links();
+        let (entry, chain) =
+            self.fields.get_mut(&id).zip(self.chains.get_mut(&id)).expect("it was found");
+        let field = (&entry.field, &mut entry.queue);
+        chain.on_proposal(now, field, (submitted, has_room), &mut self.outbox);
+        self.advance_chain(now, id);
+    }
+
+    /// What is to join the sequencer's queue now, in this order.
+    pub fn take_proposals(&mut self) -> Vec<Submitted> {
+        std::mem::take(&mut self.outbox.proposals)
     }
 
     pub fn request_turn(
@@ -234,7 +252,7 @@ impl TurnScheduler {
         certifier: &Certifier,
     ) {
         if request.is_for_read {
-            return self.await_link(now, gateway, &request);
+            return self.await_link(now, gateway, &request, &[]);
         }
         let (at, key) = (self.time(now), request.idempotency_key.as_ref());
         // A resend must get its first outcome, however long the queue is.
@@ -243,9 +261,13 @@ impl TurnScheduler {
             // Any number of others may be on their way, so it may have to wait for all of its time.
             let claim = (request.wait_queue.is_of_search() && !is_resend)
                 .then(|| TurnClaim::new(request.wait_queue, TurnUse::None, request.timeout));
-            return self.signals.push((gateway, request.correlation_id, TurnSignal::Enter(claim)));
+            return self.outbox.signals.push((
+                gateway,
+                request.correlation_id,
+                TurnSignal::Enter(claim),
+            ));
         };
-        if !entry.queue.request_turn(at, gateway, request, &mut self.signals) {
+        if !entry.queue.request_turn(at, gateway, request, &mut self.outbox.signals) {
             entry.refusals.add();
         }
         self.wake_at = self.wake_at.min(entry.queue.wake_at());
@@ -257,14 +279,14 @@ impl TurnScheduler {
             let at = self.time(now);
             self.wake_at = Instant::NEVER;
             for entry in self.fields.values_mut().filter(|it| !it.queue.is_idle()) {
-                entry.queue.advance(at, self.round_trip, &mut self.signals);
+                entry.queue.advance(at, self.round_trip, &mut self.outbox.signals);
                 self.wake_at = self.wake_at.min(entry.queue.wake_at());
             }
             for id in Vec::from_iter(self.chains.keys().copied()) {
                 self.advance_chain(now, id);
             }
         }
-        std::mem::take(&mut self.signals)
+        std::mem::take(&mut self.outbox.signals)
     }
 
     /// The pauses that have begun or been cut short since this was last asked, in order.
@@ -273,7 +295,7 @@ impl TurnScheduler {
     }
 
     pub fn wake_at(&self) -> Instant {
-        self.wake_at
+        if self.outbox.proposals.is_empty() { self.wake_at } else { Instant::ZERO }
     }
 
     /// To the furthest region that can be reached. Any caller's turn may take that long, since the
@@ -310,9 +332,14 @@ impl TurnScheduler {
         let hot = hot.take(HOT_FIELDS);
         let hot = hot.map(|it| it.field.clone()).collect();
         for id in forgotten.iter().map(|(id, _)| **id).collect::<Vec<_>>() {
-            self.fields.remove(&id).expect("it was ranked").queue.close(now, &mut self.signals);
+            self.fields
+                .remove(&id)
+                .expect("it was ranked")
+                .queue
+                .close(now, &mut self.outbox.signals);
         }
-        // A gateway answers the readers of a field that has been forgotten, when their time is up.
+        // A gateway answers the readers of a field that has been forgotten when their time is up, and sends
+        // its early links again.
         self.chains.retain(|id, chain| self.fields.contains_key(id) && !chain.is_idle(now));
         hot
     }
@@ -331,24 +358,41 @@ impl TurnScheduler {
         Some((self.fields.get_mut(&id).filter(|_| has_room)?, self.chains.entry(id).or_default()))
     }
 
-    fn await_link(&mut self, now: Instant, gateway: u16, request: &TurnRequest) {
+    fn has_room_for_early_links(&self) -> bool {
+        self.chains.values().map(Chain::waiting).sum::<usize>() < MAX_EARLY
+    }
+
+    /// Has a pipelined read wait for its place in a chain. Its caller may have `announced` what it will write.
+    pub fn await_link(
+        &mut self,
+        now: Instant,
+        gateway: u16,
+        request: &TurnRequest,
+        announced: &[PendingValue],
+    ) {
         let TurnRequest { correlation_id, wait_queue, timeout, .. } = *request;
+        let announced = if self.has_room_for_early_links() { announced } else { &[] };
         let Some((entry, chain)) = self.chain(wait_queue) else {
-            return self.signals.push((gateway, correlation_id, TurnSignal::Pending(Vec::new())));
+            return self.outbox.signals.push((
+                gateway,
+                correlation_id,
+                TurnSignal::Pending(Vec::new()),
+            ));
         };
-        if !chain.join(now, (gateway, correlation_id), timeout) {
+        if !chain.join(now, &entry.field, ((gateway, correlation_id), timeout), announced) {
             entry.refusals.add();
             let retry_after = entry.queue.book_retry(now, LONGEST_READ_WAIT);
-            self.signals.push((gateway, correlation_id, TurnSignal::Full(retry_after)));
+            self.outbox.signals.push((gateway, correlation_id, TurnSignal::Full(retry_after)));
         }
         self.advance_chain(now, wait_queue);
     }
 
     fn advance_chain(&mut self, now: Instant, id: WaitQueueId) {
         if let Some(chain) = self.chains.get_mut(&id)
-            && let Some(ContendedField { field, queue, .. }) = self.fields.get_mut(&id)
+            && let Some(ContendedField { field, queue, links, .. }) = self.fields.get_mut(&id)
         {
-            self.wake_at = self.wake_at.min(chain.advance(now, (field, queue), &mut self.signals));
+            self.wake_at = self.wake_at.min(chain.advance(now, (field, queue), &mut self.outbox));
+            (0..std::mem::take(&mut chain.new_links)).for_each(|_| links.add());
         }
     }
 
@@ -459,7 +503,11 @@ impl TurnScheduler {
     fn release(&mut self, verdict: &FlatVerdict) {
         if verdict.origin == self.region {
             let ReplyTo { gateway, correlation_id, .. } = verdict.caller;
-            self.signals.push((gateway, correlation_id, TurnSignal::Release(verdict.position)));
+            self.outbox.signals.push((
+                gateway,
+                correlation_id,
+                TurnSignal::Release(verdict.position),
+            ));
         }
     }
 }

@@ -2,18 +2,18 @@
 
 use super::*;
 
-fn claim_with_no_turn() -> TurnClaim {
+pub(super) fn claim_with_no_turn() -> TurnClaim {
     TurnClaim { wait_queue: WaitQueueId::of(&slot(HOT)), turn: TurnUse::None, timeout_ms: 1_000 }
 }
 
-fn handed(value: &str) -> TurnSignal {
+pub(super) fn handed(value: &str) -> TurnSignal {
     TurnSignal::Pending(vec![(slot(HOT), Some(value.into()))])
 }
 
 impl TurnsHarness {
     /// Caller 3 has the turn, and then come the chain for which these wait to read, and caller 1. The
     /// chain's bid has found slot 0.
-    fn with_readers(readers: impl IntoIterator<Item = u64>) -> Self {
+    pub(super) fn with_readers(readers: impl IntoIterator<Item = u64>) -> Self {
         let mut regions = Self::with_queue(&[3]);
         assert_eq!(regions.released(), [3]);
         assert_eq!(regions.read(2), Some(TurnSignal::Pending(Vec::new())));

@@ -14,7 +14,7 @@ async fn start_with_pending() -> (TestCluster, Client, Client, Position) {
         own.read([("e", Selection::only(["n"]))], At::Recent).await.unwrap();
     let pending =
         vec![(Field::new("e", "n"), Some(2.into())), (Field::new("e", "unread"), Some(9.into()))];
-    let reply = Reply::PendingRead { position, entities, pending };
+    let reply = Reply::PendingRead { position, entities, pending, rehearse: false };
     cluster.set(EAST, GatewayBehaviour::RepliesOnce(reply.into()));
     (cluster, own, rival, version)
 }

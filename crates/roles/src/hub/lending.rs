@@ -9,7 +9,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use meridian_flow::Grant;
-use meridian_model::api::IdempotencyKey;
+use meridian_model::api::{IdempotencyKey, PendingValue};
 use meridian_model::{Cluster, HistoryLength, Instant, Peer};
 use meridian_protocol::records::{Proposal, ReplyTo};
 use meridian_protocol::status::{DedupStatus, Hotspot};
@@ -30,6 +30,7 @@ pub(super) enum StageNote {
     Subscribe(u16, HistoryLength),
     AskFormerLog(u16),
     TurnRequests(u16, Vec<TurnRequest>),
+    AnnouncedReads(u16, Vec<(TurnRequest, Vec<PendingValue>)>),
     /// A proposal that may be a resend.
     Proposed(ReplyTo, IdempotencyKey),
     /// With the round trip to the furthest region.
@@ -52,6 +53,11 @@ impl VerdictStage {
             StageNote::TurnRequests(gateway, requests) => {
                 for request in requests {
                     self.turns.request_turn(now, gateway, request, &self.core);
+                }
+            }
+            StageNote::AnnouncedReads(gateway, reads) => {
+                for (request, announced) in reads {
+                    self.turns.await_link(now, gateway, &request, &announced);
                 }
             }
             StageNote::Proposed(caller, key) => _ = self.answer_resend(caller, &key),

@@ -3,15 +3,16 @@
 
 use std::collections::BTreeMap;
 
+use meridian_certifier::Submitted;
 use meridian_model::{Instant, Peer};
-use meridian_protocol::{Effect, Message, Premise, SendTo, Submission};
+use meridian_protocol::{DiskPressure, Effect, Message, Premise, SendTo, Submission};
 
 use super::Hub;
 use super::verdict_stage::VerdictStage;
 
 impl Hub {
-    /// Returns those that the sequencer may have now. A proposal with a turn claim needs the stage, and
-    /// is held while that is lent.
+    /// Returns those that the sequencer may have now. A proposal with a turn claim goes through the stage,
+    /// and is held while that is lent.
     pub(super) fn extend_chains(
         &mut self,
         now: Instant,
@@ -24,12 +25,30 @@ impl Hub {
         let Some(stage) = &mut self.stage.home else {
             return self.stage.hold_claims(from, premise, submissions);
         };
-        for submission in &mut submissions {
+        let has_claim = |it: &mut Submission| matches!(it, Submission::Proposal(it) if it.caller.turn_claim.is_some());
+        for submission in submissions.extract_if(.., has_claim) {
             if let Submission::Proposal(proposal) = submission {
-                stage.turns.on_proposal(now, proposal);
+                stage.turns.on_proposal(now, Submitted { from, premise, proposal });
             }
         }
         submissions
+    }
+
+    /// Gives the sequencer the proposals that the stage has passed. Each is treated as if it had only
+    /// just come.
+    pub(super) fn submit_claims(&mut self, effects: &mut Vec<Effect>) {
+        let passed = self.stage.home.as_mut().map(|stage| stage.turns.take_proposals());
+        for Submitted { from, premise, proposal } in passed.into_iter().flatten() {
+            if self.holds_true(premise) {
+                let full = self.disk_pressure() != DiskPressure::Normal;
+                self.logs.sequencer.submit(
+                    from,
+                    vec![Submission::Proposal(proposal)],
+                    full,
+                    effects,
+                );
+            }
+        }
     }
 }
 

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use meridian_model::api::{At, Call, CallResponse, Code, Error, Reply};
+use meridian_model::api::{At, Call, CallResponse, Code, Error, PendingValue, Rehearsal, Reply};
 use meridian_model::*;
 use meridian_protocol::records::{Command, ReplyTo};
 use meridian_protocol::turns::{TurnClaim, TurnRequest, TurnSignal, TurnUse};
@@ -23,13 +23,20 @@ struct TurnHarness {
     gateway: TestGateway,
     term: u64,
     requests: Vec<TurnRequest>,
+    announced: Vec<PendingValue>,
     logged: Vec<ReplyTo>,
 }
 
 impl TurnHarness {
     fn idle() -> Self {
         let gateway = TestGateway::new(cluster(1, 3, 1));
-        let mut rig = Self { gateway, term: 1, requests: Vec::new(), logged: Vec::new() };
+        let mut rig = Self {
+            gateway,
+            term: 1,
+            requests: Vec::new(),
+            announced: Vec::new(),
+            logged: Vec::new(),
+        };
         rig.hear(Message::Progress(progress(1, 0)));
         rig.hear(Message::HotFields(vec![Field::new(HOT, "slot")]));
         rig.hear(rig.metadata());
@@ -39,8 +46,12 @@ impl TurnHarness {
 
     /// With a pipelined read that has its snapshot.
     fn reading(selection: Selection) -> Self {
-        let mut rig = Self::idle();
-        rig.gateway.call(Call::read(vec![(HOT.into(), selection)], At::Recent, true));
+        Self::idle().read(selection, Rehearsal::None)
+    }
+
+    fn read(self, selection: Selection, rehearsal: Rehearsal) -> Self {
+        let mut rig = self;
+        rig.gateway.call(Call::read(vec![(HOT.into(), selection)], At::Recent, Some(rehearsal)));
         let asked = rig.gateway.tick().queries.remove(0);
         rig.gateway.answer(&asked, 0, found(&asked, &Default::default(), 0));
         rig.hear(rig.metadata());
@@ -85,6 +96,9 @@ impl TurnHarness {
         for (_, message) in sent.all {
             match message {
                 Message::TurnRequests(requests) => self.requests.extend(requests),
+                Message::AnnouncedReads(reads) => {
+                    self.announced.extend(reads.into_iter().flat_map(|it| it.1))
+                }
                 Message::Submit(_, all) => assert!(all.len() == 1 && sent.proposals.len() == 1),
                 _ => {}
             }
@@ -220,12 +234,32 @@ fn a_pipelined_read_that_names_no_hot_attribute_does_not_wait() {
     }
 }
 
+#[test]
+fn a_caller_who_offers_to_rehearse_is_asked_to_at_once_and_only_on_a_hot_attribute() {
+    for (attribute, is_asked) in [("slot", true), ("colour", false)] {
+        let mut rig = TurnHarness::idle().read(Selection::only([attribute]), Rehearsal::Offered);
+        assert_eq!(rig.gateway.result().unwrap().unwrap().reply.asks_to_rehearse(), is_asked);
+        assert!(rig.requests.is_empty());
+    }
+}
+
+#[test]
+fn the_leader_is_told_only_small_announcements_and_only_of_the_hot_entity() {
+    for (bytes, passed_on) in [(10, 1), (5_000, 0)] {
+        let value = |entity| (Field::new(entity, "slot"), Some("x".repeat(bytes).into()));
+        let announced = Rehearsal::Done(vec![value("other/1"), value(HOT)]);
+        let rig = TurnHarness::idle().read(Selection::only(["slot"]), announced);
+        assert_eq!(rig.announced, vec![value(HOT); passed_on]);
+        assert_eq!(rig.requests.len(), 1 - passed_on);
+    }
+}
+
 /// A reader has seen the slot at position 5, and has been given a pending value. Gives its link's condition.
 fn given_pending_values() -> (TurnHarness, Condition) {
     let mut rig = TurnHarness::idle();
     rig.hear(Message::Progress(progress(2, 5)));
     let wanted = vec![(HOT.into(), Selection::only(["slot"]))];
-    rig.gateway.call(Call::read(wanted, At::Recent, true));
+    rig.gateway.call(Call::read(wanted, At::Recent, Some(Default::default())));
     let asked = rig.gateway.tick().queries.remove(0);
     let cells = vec![query::Cell::unmarked("slot", Position(5), Some(6.into()))];
     let state = query::EntityState { cells, removed_at: None };

@@ -80,7 +80,7 @@ impl Validity<'_> {
             Call::Transact { idempotency_key, transaction } => {
                 id(idempotency_key.as_ref()) && self.can_run(transaction)
             }
-            Call::Read { entities, at } | Call::PipelinedRead { entities, at } => {
+            Call::Read { entities, at } | Call::PipelinedRead { entities, at, .. } => {
                 (1..=limits::ENTITIES).contains(&entities.len())
                     && entities.iter().all(|(entity, names)| key(entity) && selected(names))
                     && entities.len().saturating_mul(self.setup.entity_bytes) < limits::ANSWER_BYTES

@@ -294,7 +294,7 @@ pub(super) fn pipelined(rng: &mut EdgeRng) -> Plan {
         if context.nth % 2 == 0 {
             let names = Selection::Only((0..fields).map(|at| name(at, 1)).collect());
             let entities = (0..count).map(|nth| (key('p', nth, 1), names.clone())).collect();
-            return Call::PipelinedRead { entities, at: At::Recent };
+            return Call::PipelinedRead { entities, at: At::Recent, rehearsal: Default::default() };
         }
         let (entity, field) = (key('p', 0, 1), name(context.nth / 8 % fields, 1));
         let edits = [(field.clone(), Edit::Set(Filling::OneWord.value(bytes, context.nth)))];

@@ -36,7 +36,7 @@ pub(super) fn encode(request: &CallRequest) -> (String, Bytes) {
             ("transact", body)
         }
         // JSON has one selection for all the entities.
-        Call::Read { entities, at } | Call::PipelinedRead { entities, at } => {
+        Call::Read { entities, at } | Call::PipelinedRead { entities, at, .. } => {
             let keys: Vec<_> = entities.iter().map(|(key, _)| key).collect();
             ("read", snapshot(*at, json!({"entities": keys, "attributes": names(&entities[0].1)})))
         }

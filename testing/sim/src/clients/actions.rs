@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use meridian_model::api::{Ack, At, Call, IdempotencyKey, Reply};
+use meridian_model::api::{Ack, At, Call, IdempotencyKey, Rehearsal, Reply};
 use meridian_model::{
     Condition, Date, Field, Key, Name, Outcome, Position, Read, Selection, Test, Transaction,
     Value, ValueRef, WriteTarget,
@@ -216,8 +216,18 @@ impl SimClient {
         let (container, slot) = (data::container(&mut self.rng), data::slot(&mut self.rng));
         let wanted = [(container.clone(), "slot"), (slot.clone(), "holder")];
         let entities = wanted.clone().map(|(key, name)| (key, Selection::only([name]))).to_vec();
-        let read = Call::read(entities.clone(), At::Recent, is_pipelined);
-        let (position, seen, pending) = self.ask(read, None).await?.1.into_read()?;
+        let offer = is_pipelined.then(|| self.rng.pick(&[false, true, true, true]));
+        let offer = offer.map(|it| if it { Rehearsal::Offered } else { Rehearsal::None });
+        let mut reply = self.ask(Call::read(entities.clone(), At::Recent, offer), None).await?.1;
+        if reply.asks_to_rehearse() {
+            // Now and then it does not keep its word.
+            let announced =
+                if self.rng.chance(0.05) { data::slot(&mut self.rng) } else { slot.clone() };
+            let announced = vec![(Field::new(container.clone(), "slot"), Some(announced.into()))];
+            let read = Call::read(entities.clone(), At::Recent, Some(Rehearsal::Done(announced)));
+            reply = self.ask(read, None).await?.1;
+        }
+        let (position, seen, pending) = reply.into_read()?;
         let assumed = |key: &Key, name: &str| {
             pending.iter().find(|(it, _)| it.entity == *key && it.attribute == name)
         };

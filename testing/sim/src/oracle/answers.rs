@@ -102,11 +102,12 @@ impl Oracle {
                 self.check_global_ack(open, outcome);
             }
             (
-                Call::Read { entities: wanted, at } | Call::PipelinedRead { entities: wanted, at },
+                Call::Read { entities: wanted, at }
+                | Call::PipelinedRead { entities: wanted, at, .. },
                 Reply::Read { position, entities },
             )
             | (
-                Call::PipelinedRead { entities: wanted, at },
+                Call::PipelinedRead { entities: wanted, at, .. },
                 Reply::PendingRead { position, entities, .. },
             ) => {
                 if let Reply::PendingRead { pending, .. } = reply {

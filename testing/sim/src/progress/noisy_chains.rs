@@ -17,7 +17,7 @@ fn assert_most_commit(seed: u64) -> [u64; 3] {
         per_s: 1_870.0,
         containers: 10_000,
         length: Duration::from_secs(6),
-        retry_policy: RetryPolicy::Pipelined { vanishing_percent: 0 },
+        retry_policy: RetryPolicy::Pipelined { vanishing_percent: 0, rehearses: false },
         think: Duration::from_millis(5),
         gateways_per_region: 8,
         moves_every: Duration::from_secs(3),

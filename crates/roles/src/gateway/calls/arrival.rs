@@ -6,7 +6,7 @@ use meridian_model::{Bookmark, Instant, Position, limits};
 use smallvec::smallvec;
 
 use super::import::Import;
-use super::read::{Get, History, Read, Scan, Search};
+use super::read::{Get, History, Link, Read, Scan, Search};
 use super::stamp::Stamp;
 use super::table::Entry;
 use super::transact::Transact;
@@ -65,9 +65,10 @@ pub(super) fn open(
             entry.with(Transact::new(idempotency_key, transaction, cluster))
         }
         Call::Read { entities, at } => entry.with(Get::new(entities, at, None)),
-        Call::PipelinedRead { entities, at } => {
-            let wait_queue = parts.log.hot_fields().queue_of_read(now, &entities);
-            entry.with(Get::new(entities, at, wait_queue))
+        Call::PipelinedRead { entities, at, rehearsal } => {
+            let field = parts.log.hot_fields().field_of_read(now, &entities);
+            let link = field.map(|field| Box::new(Link::new(&field, rehearsal, cluster)));
+            entry.with(Get::new(entities, at, link))
         }
         Call::Search { search, limit, page, at } => {
             entry.try_with(Search::read(search, limit, (at, page), cluster), admission)?

@@ -38,13 +38,13 @@ impl HotFields {
         self.hot.get(entity).is_some()
     }
 
-    /// The queue of a pipelined read. It waits only if just one of its entities is hot, since it
+    /// The field in whose chain a pipelined read waits. It waits only if just one of its entities is hot, since it
     /// would waste its place in one chain by losing on another.
-    pub(crate) fn queue_of_read(
+    pub(crate) fn field_of_read(
         &self,
         now: Instant,
         entities: &[(Key, Selection)],
-    ) -> Option<WaitQueueId> {
+    ) -> Option<Field> {
         if now - self.heard >= REGION_METADATA_LIFE {
             return None;
         }
@@ -53,7 +53,7 @@ impl HotFields {
             let hot = &self.hot.get(entity)?.names;
             Some(Field::new(&**entity, &**names.iter().filter(|it| hot.contains(*it)).min()?))
         });
-        hot.next().filter(|_| hot.next().is_none()).map(|field| WaitQueueId::of(&field))
+        hot.next().filter(|_| hot.next().is_none())
     }
 
     /// The queue of a transaction that contends with others, and where it read what they contend

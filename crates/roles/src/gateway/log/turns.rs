@@ -7,6 +7,7 @@
 
 use std::collections::{BTreeMap, VecDeque};
 
+use meridian_model::api::PendingValue;
 use meridian_model::query::Cell;
 use meridian_model::{Instant, Key, Peer, Position, Value, cost};
 use meridian_protocol::turns::{TurnRequest, WaitQueueId};
@@ -26,6 +27,7 @@ pub(super) struct Turns {
     /// does not wait until it is rejected.
     pub(super) expecting: BTreeMap<CorrelationId, (CallNumber, Option<TurnWait>)>,
     requests: Vec<TurnRequest>,
+    announced_reads: Vec<(TurnRequest, Vec<PendingValue>)>,
     /// The last readers who were given pending values, and have sent no link.
     offered: VecDeque<Offer>,
 }
@@ -48,6 +50,13 @@ pub(super) struct TurnWait {
 impl Log {
     pub(crate) fn request_turn(&mut self, request: TurnRequest) {
         self.turns.requests.push(request);
+    }
+
+    pub(crate) fn request_link(&mut self, request: TurnRequest, announced: &[PendingValue]) {
+        match announced {
+            [] => self.request_turn(request),
+            _ => self.turns.announced_reads.push((request, announced.to_vec())),
+        }
     }
 
     /// Has a call wait for a signal with this `id`, but no longer than `until`.
@@ -102,9 +111,16 @@ impl Log {
         self.turns.offered.clear();
     }
 
-    /// The newest offer in this queue that no link has followed yet.
-    pub(crate) fn take_offer(&mut self, wait_queue: WaitQueueId) -> Option<Offer> {
-        let at = self.turns.offered.iter().position(|it| it.wait_queue == wait_queue)?;
+    /// An offer in this queue that no link has followed yet: one from where the link has `read`, or else
+    /// the newest.
+    pub(crate) fn take_offer(
+        &mut self,
+        wait_queue: WaitQueueId,
+        read: Option<Position>,
+    ) -> Option<Offer> {
+        let offers =
+            self.turns.offered.iter().zip(0..).filter(|(it, _)| it.wait_queue == wait_queue);
+        let (_, at) = offers.min_by_key(|(it, _)| Some(it.position) != read)?;
         self.turns.offered.remove(at)
     }
 
@@ -112,6 +128,10 @@ impl Log {
         let requests = std::mem::take(&mut self.turns.requests);
         if let Some(coordinator) = coordinator.filter(|_| !requests.is_empty()) {
             effects.send(coordinator, Message::TurnRequests(requests));
+        }
+        let reads = std::mem::take(&mut self.turns.announced_reads);
+        if let Some(coordinator) = coordinator.filter(|_| !reads.is_empty()) {
+            effects.send(coordinator, Message::AnnouncedReads(reads));
         }
     }
 }

@@ -240,10 +240,10 @@ fn a_pending_value_is_shown_as_part_of_the_snapshot() {
     let read = |world: &mut CheckerWorld| {
         let op = world.read(0, "container/0", At::Recent);
         let Call::Read { entities, at } = op.call.clone() else { unreachable!() };
-        op.call = Call::PipelinedRead { entities, at };
+        op.call = Call::PipelinedRead { entities, at, rehearsal: Default::default() };
         let Reply::Read { position, entities } = op.reply().clone() else { unreachable!() };
         let pending = vec![(Field::new("container/0", "slot"), pending.clone())];
-        *op.reply() = Reply::PendingRead { position, entities, pending };
+        *op.reply() = Reply::PendingRead { position, entities, pending, rehearse: false };
     };
     planted(WrongRead, read, |world| {
         let cells =

@@ -2,9 +2,9 @@
 
 use std::time::Duration;
 
-use meridian_client::{PIPELINED_RUNS, Update, update, update_from, when};
+use meridian_client::{PIPELINED_RUNS, Update, announcement, update, update_from, when};
 use meridian_freight::EntityKind;
-use meridian_model::api::{At, Call, Reply};
+use meridian_model::api::{At, Call, Rehearsal, Reply};
 use meridian_model::durations::{self, Scaled};
 use meridian_model::{
     Condition, Conflict, Field, Key, Outcome, Position, Read, Selection, Test, Transaction, Value,
@@ -34,6 +34,8 @@ struct MoveInputs {
     holder: Option<Value>,
     /// Those that had yet to commit.
     pending: Vec<(Field, Option<Value>)>,
+    /// The move is to be worked out from these, and announced with another read.
+    are_for_rehearsal: bool,
 }
 
 impl Move {
@@ -149,7 +151,13 @@ impl RunningOperation {
     async fn by_reading(&mut self, wanted: &Move) -> Result<(), OperationFailure> {
         let think = durations::seconds(self.context.plan.workload.transactions.think_ms / 1e3);
         let vanishing = self.context.plan.workload.transactions.vanishing_share;
-        let mut view = self.look(wanted, false).await?;
+        let (mut rehearsal, mut runs) = (Rehearsal::Offered, 0);
+        let is_pipelined = self.context.plan.workload.transactions.pipelined;
+        // Each read is pipelined just when that of the client's transaction closure would be.
+        let pipelined = |rehearsal: &Rehearsal, runs: u32| {
+            (is_pipelined && runs < PIPELINED_RUNS).then(|| rehearsal.clone())
+        };
+        let mut view = self.look(wanted, pipelined(&rehearsal, runs)).await?;
         while view.holder.is_none() || !view.pending.is_empty() {
             if !view.pending.is_empty() && self.rng.random_bool(vanishing) {
                 return self.find_taken(true);
@@ -158,11 +166,23 @@ impl RunningOperation {
                 let thought = tokio::time::Instant::now() + think;
                 tokio::time::sleep_until(thought.min(self.deadline.into())).await;
             }
+            runs += 1;
+            if view.are_for_rehearsal {
+                rehearsal = announcement(&wanted.as_seen_in(&view));
+                view = self.look(wanted, pipelined(&rehearsal, runs)).await?;
+                continue;
+            }
             match self.attempt(wanted.as_seen_in(&view)).await? {
                 Outcome::Committed { .. } if view.holder.is_some() => break,
                 Outcome::Committed { .. } => return Ok(()),
                 Outcome::Rejected { .. } if self.back_off().await || self.must_read_again => {
-                    view = self.look(wanted, true).await?
+                    view = self.look(wanted, None).await?
+                }
+                Outcome::Rejected { .. }
+                    if view.pending.is_empty()
+                        && let offer @ Some(Rehearsal::Offered) = pipelined(&rehearsal, runs) =>
+                {
+                    view = self.look(wanted, offer).await?
                 }
                 Outcome::Rejected {
                     position,
@@ -171,9 +191,8 @@ impl RunningOperation {
                     values_omitted: false,
                 } if view.pending.is_empty() => view.move_to(position, conflicts),
                 Outcome::Declined { .. } if view.pending.is_empty() => return Err(WRONG_REPLY),
-                other => {
-                    view = self.look(wanted, matches!(other, Outcome::Rejected { .. })).await?
-                }
+                Outcome::Rejected { .. } => view = self.look(wanted, None).await?,
+                _ => view = self.look(wanted, pipelined(&rehearsal, runs)).await?,
             }
         }
         self.find_taken(self.work.attempts == 0)
@@ -196,18 +215,15 @@ impl RunningOperation {
         Ok(())
     }
 
-    /// It is pipelined just when that of the client's transaction closure would be.
     async fn look(
         &mut self,
         wanted: &Move,
-        was_rejected: bool,
+        pipelined: Option<Rehearsal>,
     ) -> Result<MoveInputs, OperationFailure> {
-        let is_pipelined = self.context.plan.workload.transactions.pipelined
-            && !was_rejected
-            && self.work.attempts < PIPELINED_RUNS.into();
-        let call = Call::read(wanted.selections().collect(), At::Recent, is_pipelined);
-        let (position, entities, mut pending) =
-            self.begin(call).await?.into_read().ok_or(WRONG_REPLY)?;
+        let call = Call::read(wanted.selections().collect(), At::Recent, pipelined);
+        let reply = self.begin(call).await?;
+        let are_for_rehearsal = reply.asks_to_rehearse();
+        let (position, entities, mut pending) = reply.into_read().ok_or(WRONG_REPLY)?;
         pending.retain(|(it, _)| {
             wanted
                 .selections()
@@ -218,7 +234,7 @@ impl RunningOperation {
             let pending = pending.iter().find(|(field, _)| field.attribute == name);
             pending.map_or(state.value(name), |(_, value)| value.as_ref()).cloned()
         });
-        Ok(MoveInputs { position, old_slot, holder, pending })
+        Ok(MoveInputs { position, old_slot, holder, pending, are_for_rehearsal })
     }
 
     async fn attempt(&mut self, transaction: Transaction) -> Result<Outcome, OperationFailure> {

@@ -1,11 +1,13 @@
 //! A get of some entities. If it is pipelined and one of its fields is hot, its reply then waits
 //! for a place in that field's chain, where it may be given the values that the link before it is
-//! to write.
+//! to write. A caller who offers to rehearse is asked to do that first.
 
-use meridian_model::api::{At, Error, Reply};
+use meridian_model::api::{At, Error, Rehearsal, Reply};
 use meridian_model::query::{EntityState, QueryAnswer};
-use meridian_model::{Cluster, Key, Position, Selection, StoreKind};
-use meridian_protocol::turns::{LONGEST_READ_WAIT, TurnRequest, TurnSignal, WaitQueueId};
+use meridian_model::{Cluster, Edition, Field, Key, Position, Selection, StoreKind, cost};
+use meridian_protocol::turns::{
+    LONGEST_READ_WAIT, PENDING_COST, TurnRequest, TurnSignal, WaitQueueId,
+};
 
 use super::{Leeway, Merged, Question, Read};
 use crate::gateway::calls::held::HeldAnswer;
@@ -17,10 +19,29 @@ use crate::gateway::stores::plans::{self, GetLayout};
 
 pub(crate) struct Get {
     read: Read<Entities>,
-    /// The queue of the hot field that a pipelined get reads.
-    wait_queue: Option<WaitQueueId>,
-    /// Set once the read is over, and its reply waits in that queue.
+    link: Option<Box<Link>>,
+    /// Set once the read is over, and its reply waits for its place in the chain.
     held: Option<Box<HeldAnswer>>,
+}
+
+/// What a pipelined get of a hot field asks of that field's chain.
+pub(crate) struct Link {
+    wait_queue: WaitQueueId,
+    rehearsal: Rehearsal,
+}
+
+impl Link {
+    /// Keeps only what is announced for the field's entity, and only if a hub can take that.
+    pub(crate) fn new(field: &Field, mut rehearsal: Rehearsal, cluster: &Cluster) -> Self {
+        if let Rehearsal::Done(announced) = &mut rehearsal {
+            announced.retain(|(it, _)| it.entity == field.entity);
+        }
+        let bytes: usize = rehearsal.announced().iter().map(cost::pending_value).sum();
+        if bytes > PENDING_COST || cluster.editions().written < Edition::THIRD {
+            rehearsal = Rehearsal::None;
+        }
+        Self { wait_queue: WaitQueueId::of(field), rehearsal }
+    }
 }
 
 struct Entities {
@@ -74,42 +95,43 @@ impl Question for Entities {
 }
 
 impl Get {
-    pub(crate) fn new(
-        wanted: Vec<(Key, Selection)>,
-        at: At,
-        wait_queue: Option<WaitQueueId>,
-    ) -> Self {
+    pub(crate) fn new(wanted: Vec<(Key, Selection)>, at: At, link: Option<Box<Link>>) -> Self {
         let entities = Entities { wanted, store: StoreKind::Kv, layout: GetLayout::new() };
-        Self { read: Read::new(entities, at), wait_queue, held: None }
+        Self { read: Read::new(entities, at), link, held: None }
     }
 
     /// Returns the reply, unless it must wait for its place in a chain.
     fn await_link(&mut self, reply: Reply, cx: &mut Context) -> Option<Reply> {
-        let (Some(wait_queue), &Reply::Read { position: read, .. }) = (self.wait_queue, &reply)
-        else {
+        let (Some(link), &Reply::Read { position: read, .. }) = (&self.link, &reply) else {
             return Some(reply);
         };
+        if link.rehearsal == Rehearsal::Offered {
+            let (position, entities, pending) = reply.into_read()?;
+            return Some(Reply::PendingRead { position, entities, pending, rehearse: true });
+        }
         if cx.charge(&reply).is_err() {
             return Some(reply);
         }
         // The rest of its caller's time is for the commit.
         let timeout = (cx.time_left() * 3 / 4).min(LONGEST_READ_WAIT);
         let (id, idempotency_key, is_for_read) = (cx.log.spare_id(), None, true);
-        cx.log.request_turn(TurnRequest {
+        let request = TurnRequest {
             correlation_id: id,
-            wait_queue,
+            wait_queue: link.wait_queue,
             read,
             idempotency_key,
             timeout,
             is_for_read,
-        });
+        };
+        cx.log.request_link(request, link.rehearsal.announced());
         self.read.stop(cx);
         self.held = Some(HeldAnswer { id, answer: Ok(reply) }.hold(timeout + SWEEP, cx));
         None
     }
 
     fn respond(&mut self, event: Event, cx: &mut Context) -> Step {
-        let (Some(held), Some(wait_queue)) = (&mut self.held, self.wait_queue) else {
+        let (Some(held), Some(&Link { wait_queue, .. })) = (&mut self.held, self.link.as_deref())
+        else {
             let reply = self.read.step(event, cx)?;
             return Ok(reply.and_then(|reply| self.await_link(reply, cx)));
         };
@@ -127,7 +149,7 @@ impl Get {
                 };
                 let (entity, cells) = (entity.clone(), state.cells.clone());
                 cx.log.remember_offer(Offer { wait_queue, entity, position, cells });
-                Ok(Some(Reply::PendingRead { position, entities, pending }))
+                Ok(Some(Reply::PendingRead { position, entities, pending, rehearse: false }))
             }
             (Ok(_), Event::Signal(TurnSignal::Full(hint))) => {
                 *held = HeldAnswer::refusal(held.id, hint, cx);

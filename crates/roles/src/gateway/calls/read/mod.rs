@@ -15,7 +15,7 @@ use meridian_model::api::{At, Code, Error, PageToken, Reply};
 use meridian_model::query::{QueryAnswer, QueryError};
 use meridian_model::{Cluster, Position};
 
-pub(super) use self::get::Get;
+pub(super) use self::get::{Get, Link};
 pub(super) use self::history::History;
 pub(super) use self::scan::Scan;
 pub(super) use self::search::Search;

@@ -9,7 +9,7 @@ use std::time::Duration;
 use meridian_model::Transaction;
 use meridian_model::api::IdempotencyKey;
 use meridian_protocol::CorrelationId;
-use meridian_protocol::turns::{TurnClaim, TurnRequest, TurnSignal, TurnUse};
+use meridian_protocol::turns::{LONGEST_LINK_WAIT, TurnClaim, TurnRequest, TurnSignal, TurnUse};
 
 use crate::gateway::calls::{Context, Event};
 use crate::gateway::log::Offer;
@@ -18,8 +18,6 @@ use crate::gateway::log::Offer;
 const ENTRY_LIMIT: Duration = Duration::from_millis(400);
 /// The longest that a rejection is held, whatever its caller's timeout.
 const QUEUE_LIMIT: Duration = Duration::from_secs(4);
-/// The same for a link of a chain, which has asked no hub how long the queue is.
-const LINK_QUEUE_LIMIT: Duration = Duration::from_secs(1);
 
 #[derive(Clone, Copy)]
 pub(super) enum Turn {
@@ -57,10 +55,10 @@ impl Turn {
             Some(TurnWait::Pause(cx.await_pause(end)))
         };
         if let Some(wait_queue) = cx.log.hot_fields().queue_of_link(transaction) {
-            let timeout_ms = time_left.min(LINK_QUEUE_LIMIT).as_millis() as u16;
+            let timeout_ms = time_left.min(LONGEST_LINK_WAIT).as_millis() as u16;
             *self = Self::Claiming(TurnClaim { wait_queue, turn: TurnUse::None, timeout_ms });
             // Anybody can call a value pending, and would then be a blind writer that no pause stops.
-            *offer = cx.log.take_offer(wait_queue);
+            *offer = cx.log.take_offer(wait_queue, transaction.positions().max());
             return if offer.is_some() { None } else { await_pause(cx) };
         }
         let Some((wait_queue, read)) =

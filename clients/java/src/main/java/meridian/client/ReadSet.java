@@ -20,7 +20,7 @@ final class ReadSet {
 
   private record Search(String attribute, Value value) {}
 
-  private record ReadReply(Snapshot snapshot, List<Verdict.Found> pending) {}
+  private record ReadReply(Snapshot snapshot, List<Verdict.Found> pending, boolean rehearse) {}
 
   private record SearchReply(long position, List<String> hits, Optional<String> nextPage) {}
 
@@ -51,15 +51,19 @@ final class ReadSet {
   /** Which snapshot the first fetch asks for. */
   private At firstSnapshot = At.recent();
 
-  private boolean mayAssume;
+  /** What its next read says, while that may bring pending values. Otherwise it is empty. */
+  private Map<String, Object> pipelining = Map.of();
+
+  /** Whether the cluster has asked that this run be a rehearsal. */
+  boolean isRehearsal;
 
   /** Why a fetch last failed, or null. */
   MeridianException failedFetch;
 
   /** Starts with no snapshot. */
-  ReadSet(Session session, Anchor anchor, Deadline deadline, boolean mayAssume) {
+  ReadSet(Session session, Anchor anchor, Deadline deadline, Map<String, Object> pipelining) {
     this(session, anchor, deadline, null, new Views());
-    this.mayAssume = mayAssume;
+    this.pipelining = pipelining;
   }
 
   private ReadSet(Session session, Anchor anchor, Deadline deadline, Long position, Views known) {
@@ -105,21 +109,12 @@ final class ReadSet {
     if (position != null && missing.isEmpty()) {
       return;
     }
-    Map<String, Object> body = snapshot().read(missing, attributes);
-    if (mayAssume) {
-      body.put("pipelined", true);
-    }
-    ReadReply reply =
-        query(
-            "read",
-            body,
-            answer ->
-                new ReadReply(
-                    Snapshot.fromJson(answer), Verdict.Found.listFromJson(answer, "pending")));
+    ReadReply reply = read(missing, attributes);
     position = reply.snapshot().position();
     fetches.add(new Selection(missing, attributes));
-    if (mayAssume && !reply.pending().isEmpty()) {
-      mayAssume = false;
+    if (!pipelining.isEmpty() && (reply.rehearse() || !reply.pending().isEmpty())) {
+      pipelining = Map.of();
+      isRehearsal = reply.rehearse();
       // What the run has read already must not change under it.
       reply.pending().stream()
           .filter(it -> !known.cover(it.field()))
@@ -131,6 +126,39 @@ final class ReadSet {
         .forEach((key, entity) -> known.of(key).learn(attributes, entity.attributes()));
     assumed.forEach(
         (field, value) -> known.of(field.entity()).values.put(field.attribute(), value));
+  }
+
+  private ReadReply read(List<String> keys, List<String> attributes) {
+    Map<String, Object> body = snapshot().read(keys, attributes);
+    body.putAll(pipelining);
+    MeridianException earlierFailure = failedFetch;
+    try {
+      return query(
+          "read",
+          body,
+          answer ->
+              new ReadReply(
+                  Snapshot.fromJson(answer),
+                  Verdict.Found.listFromJson(answer, "pending"),
+                  answer.isTrue("rehearse")));
+    } catch (InvalidRequestException e) {
+      // An older gateway knows no rehearsals, and an announcement may be too large.
+      if (pipelining.size() <= 1) {
+        throw e;
+      }
+      pipelining = Map.of("pipelined", true);
+      failedFetch = earlierFailure;
+      return read(keys, attributes);
+    }
+  }
+
+  boolean offersToRehearse() {
+    return pipelining.containsKey("may_rehearse");
+  }
+
+  /** Whether the run depends on this attribute, and not on the whole of its entity. */
+  boolean hasReadByName(Field field) {
+    return seen.cover(field) && !seen.of(field.entity()).isWhole;
   }
 
   /** Gives all the keys of the snapshot whose attribute has this value, and depends on them. */
@@ -193,7 +221,7 @@ final class ReadSet {
    * Reads the same again at the latest position. If anything differs, gives the next run's start.
    */
   Optional<ReadSet> newerIfChanged() {
-    var later = new ReadSet(session, anchor, deadline, false);
+    var later = new ReadSet(session, anchor, deadline, Map.of());
     later.firstSnapshot = At.latest();
     fetches.forEach(it -> later.fetch(it.keys(), it.attributes()));
     boolean isUnchanged =

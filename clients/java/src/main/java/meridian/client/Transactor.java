@@ -7,6 +7,7 @@ import java.util.Collections;
 import java.util.IdentityHashMap;
 import java.util.Iterator;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.Callable;
@@ -28,10 +29,13 @@ import java.util.stream.BaseStream;
  *
  * <p>A run that has seen pending values is checked by a transaction, however it ends. That follows
  * their writers into the log, and lets their chain go on.
+ *
+ * <p>The first pipelined run on a hot attribute is a rehearsal. What it writes is not sent, but is
+ * announced with the next run's reads, so that other callers need not wait for that run.
  */
 final class Transactor<T, E extends Exception> {
   /** Later runs take no pending values, so that others' failures cannot use up the attempts. */
-  private static final int PIPELINED_RUNS = 3;
+  private static final int PIPELINED_RUNS = 6;
 
   private static final ThreadLocal<Boolean> IS_IN_FUNCTION = new ThreadLocal<>();
 
@@ -59,6 +63,9 @@ final class Transactor<T, E extends Exception> {
   private final Anchor anchor = new Anchor();
   private int runs;
 
+  /** What a pipelined read says. */
+  private Map<String, Object> pipelining = Map.of("pipelined", true, "may_rehearse", true);
+
   /** What the current run reads, or the next one once the current one has proved stale. */
   private ReadSet reads;
 
@@ -83,7 +90,7 @@ final class Transactor<T, E extends Exception> {
     session.requireOpen();
     startAfresh(false);
     do {
-      Optional<Transacted<T>> ended = runOnce();
+      Optional<Transacted<T>> ended = runOnce(runs + 1 < attempts);
       if (ended.isPresent()) {
         return ended.get();
       }
@@ -95,11 +102,11 @@ final class Transactor<T, E extends Exception> {
   private void startAfresh(boolean wasRejected) {
     boolean mayAssume =
         options.contains(TransactOption.PIPELINED) && !wasRejected && runs < PIPELINED_RUNS;
-    reads = new ReadSet(session, anchor, deadline, mayAssume);
+    reads = new ReadSet(session, anchor, deadline, mayAssume ? pipelining : Map.of());
   }
 
   /** Like the other steps, this gives nothing if the function is to be run again. */
-  private Optional<Transacted<T>> runOnce() throws E {
+  private Optional<Transacted<T>> runOnce(boolean mayRunAgain) throws E {
     runs++;
     var writes = new WriteSet(reads);
     T value;
@@ -117,6 +124,11 @@ final class Transactor<T, E extends Exception> {
           "the transaction's function returned a "
               + value.getClass().getName()
               + ", whose work may not have been done, so nothing was written; finish the work before returning");
+    }
+    if (reads.isRehearsal && !writes.isEmpty() && mayRunAgain) {
+      pipelining = Map.of("pipelined", true, "announced", writes.announcement());
+      startAfresh(false);
+      return Optional.empty();
     }
     return writes.isEmpty() ? check(value) : commit(value, writes);
   }
@@ -215,6 +227,11 @@ final class Transactor<T, E extends Exception> {
     try {
       return Optional.of(request.sendOnce(deadline));
     } catch (ContendedException e) {
+      if (reads.offersToRehearse() && call.reply.listsEveryChange()) {
+        // What it read may be turning hot, and a retry with no read would miss its chain.
+        startAfresh(false);
+        return Optional.empty();
+      }
       reads
           .correctedBy(call.reply)
           .ifPresentOrElse(

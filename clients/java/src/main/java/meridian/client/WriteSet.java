@@ -62,6 +62,21 @@ final class WriteSet {
     updates.add(new Update(key, unresolved, update.removesEntity, edits, update.marks));
   }
 
+  /** What the run has set of the attributes that it read by name. A rehearsal announces that. */
+  List<Map<String, Object>> announcement() {
+    var left = new LinkedHashMap<Field, Map<String, Object>>();
+    for (Update update : updates) {
+      for (Edit edit : update.edits) {
+        if (update.key != null && edit instanceof Edit.Assign assign) {
+          var field = new Field(update.key, edit.attribute());
+          left.computeIfAbsent(field, Field::toJson).put("value", assign.value());
+        }
+      }
+    }
+    left.keySet().removeIf(field -> !reads.hasReadByName(field));
+    return List.copyOf(left.values());
+  }
+
   /** Reads attributes that have been fetched. With none named, it reads the whole entity. */
   Entity entity(String key, List<String> attributes) {
     var names = new LinkedHashSet<>(attributes);
