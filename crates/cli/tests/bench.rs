@@ -261,6 +261,20 @@ async fn a_wrong_answer_to_one_machine_fails_them_all() {
     }
 }
 
+#[tokio::test]
+async fn a_run_that_missed_its_start_can_be_made_again_on_its_import() {
+    let dir = folder();
+    let _local = cluster(dir.path()).await;
+    let file = dir.path().join("cluster/cluster.toml");
+    let exit_code = |more: &[&str]| {
+        let (dir, more) = (folder(), [&["--cluster", file.to_str().unwrap()], more].concat());
+        bench(dir.path(), WORKLOAD, &more).wait_with_output().unwrap().status.code()
+    };
+    assert_ne!(exit_code(&["--start-at", "1"]), Some(0));
+    assert_eq!(exit_code(&[]), Some(0));
+    assert_ne!(exit_code(&[]), Some(0), "a cluster that has taken a load is not empty");
+}
+
 /// To the benchmark, a write that it did not make is one that the cluster invented.
 #[tokio::test]
 async fn a_breach_fails_the_command() {

@@ -146,7 +146,9 @@ impl BenchRun<'_> {
     async fn import(&self) -> Result<(Position, f64)> {
         let (freight, began) = (&self.plan.freight, Instant::now());
         let stage = RunStage::announce(format_args!("importing {} entities", freight.total()));
-        let empty = ClusterStatus::take(self.cluster).await.head() == Position::ZERO;
+        // A run that missed its start leaves only the import, which is slow to make again.
+        // The cluster refuses this import if its one entry is anything else.
+        let empty = ClusterStatus::take(self.cluster).await.head() <= Position(1);
         ensure!(empty, "the benchmark needs an empty cluster, and this one has been written to");
         let position = send_import(&self.inspectors().await?[0], freight).await?;
         self.unless_crashed(stage.wait_for(self.cluster, position)).await?;
