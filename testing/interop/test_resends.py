@@ -391,12 +391,14 @@ def test_the_search_for_many_writes_finds_those_that_were_acked_before_one_was_r
     def meddle(request, forward):
         if request.path != "/v1/writes":
             return forward()
-        sent.append(json.loads(request.body)["writes"])
         if is_mended:
             return forward()
-        if len(sent) > 1:
+        first, *others = json.loads(request.body)["writes"]
+        if not others:
+            sent_alone.append(first)
             return error(504, "unknown")
-        acked = eventually("it is acked", lambda: post(sent[0][0]).get("position"))
+        # If this answer is too late for the client, it sends both again and gets the same answer.
+        acked = eventually("it is acked", lambda: post(first).get("position"))
         read = {"entities": [own], "latest": True}
         stamp = eventually("stamps pass it", lambda: post(read, "read").get("stamp"))
         each = [{"position": acked}, {"error": {"code": "refused", "message": ""}}]
@@ -406,16 +408,16 @@ def test_the_search_for_many_writes_finds_those_that_were_acked_before_one_was_r
         url = f"{demo.url()}/v1/{call}"
         return httpx.post(url, json=body, timeout=PATIENCE, trust_env=False).json()
 
-    sent, is_mended = [], False
+    sent_alone, is_mended = [], False
     with Proxy(demo.url(), meddle) as proxy:
         client = Client(proxy.address, timeout=30)
         prepared = client.prepare_write_many(update(own + it).set(n=1) for it in "ab")
-        while len(sent) < 2:
+        while not sent_alone:
             with pytest.raises((Unknown, Refused)):
                 client.with_timeout(3).settle(prepared)
 
         # This makes the cluster forget the second.
-        is_mended, [second] = True, sent[-1]
+        is_mended, second = True, sent_alone[-1]
         settling = second | {"id": second["id"] | {"sequence": 9, "settled_below": 9}}
         eventually("it is acked", lambda: post(settling).get("position"))
         acked, forgotten = client.settle(prepared)
