@@ -14,6 +14,7 @@ use meridian_model::cluster::{RoleName, Shards};
 use meridian_model::{Bucket, Shard, StoreKind, Stripe};
 
 use crate::machines::Machines;
+use crate::shortage::BUSIEST_THREAD;
 use crate::{Assignment, MachineSize, PlanInput, Resource, RoleCounts, RoleKind};
 
 /// The interval between folds grows with the number of machines that a hub sends each fold to. So a
@@ -129,6 +130,13 @@ impl<'a> Layout<'a> {
         shape
     }
 
+    /// The shape with one more ordinary gateway, if those are busier than other roles may be.
+    pub(crate) fn with_another_gateway(&self, shape: RoleCounts) -> Option<RoleCounts> {
+        let is_busy = self.input.demand(shape, RoleKind::Gateway).gateway_thread > BUSIEST_THREAD;
+        let has_host = usize::from(shape.express + shape.ordinary) < self.workers;
+        (is_busy && has_host).then_some(RoleCounts { ordinary: shape.ordinary + 1, ..shape })
+    }
+
     /// One assignment for each of a region's machines, in their order. Unneeded machines get no
     /// roles.
     pub(crate) fn place(&self, shape: RoleCounts, sizes: &[MachineSize]) -> Vec<Assignment> {
@@ -153,8 +161,9 @@ impl<'a> Layout<'a> {
             let kinds =
                 [(RoleKind::Express, shape.express, 0), (RoleKind::Gateway, shape.ordinary, 1)];
             for (kind, count, first) in kinds {
-                let seats =
-                    (first..first + size).flat_map(|seat| (0..cells).map(move |it| (it, seat)));
+                // Each seat begins one cell further on, so that three gateways in two cells are in three zones.
+                let of_seat = |nth| (0..cells).map(move |it| ((it + nth) % cells, first + nth));
+                let seats = (0..size).flat_map(of_seat);
                 let hosts =
                     seats.map(|(cell, seat)| seated(cell, seat)).chain(outside.iter().copied());
                 (0..count).for_each(|_| machines.give(hosts.clone(), RoleName::Gateway, kind));

@@ -138,8 +138,8 @@ pub fn plan(
 
     let is_good = |placed: &[Assignment]| fits(placed) && zones::are_apart(&machines, placed);
     let search = if input.spread { spread } else { smallest_that_fits };
-    let fitted = search(input, &sizes, &is_good);
-    let Placement { shape, assignments } =
+    let fitted = search(input, &sizes, &is_good).map(|it| it.with_spare_gateways(&sizes, &is_good));
+    let Placement { shape, assignments, .. } =
         fitted.unwrap_or_else(|| on_every_machine(input, &sizes));
     let are_zones_apart = zones::are_apart(&machines, &assignments);
     let nodes = machines.iter().zip(assignments);
@@ -183,16 +183,38 @@ fn fill_cluster_file(node: &NodeConfig, assignment: &Assignment) -> NodeConfig {
 }
 
 /// The assignments of all regions, in the order of their machines.
-struct Placement {
+struct Placement<'a> {
+    layout: Layout<'a>,
     shape: RoleCounts,
     assignments: Vec<Assignment>,
 }
 
-impl Placement {
-    fn of(regions: &[Vec<MachineSize>], layout: Layout<'_>) -> Self {
-        let shape = layout.shape(*regions.iter().flatten().min().expect("there is a machine"));
+impl<'a> Placement<'a> {
+    fn of(regions: &[Vec<MachineSize>], layout: Layout<'a>) -> Self {
+        let least = *regions.iter().flatten().min().expect("there is a machine");
+        Self::of_shape(regions, layout, layout.shape(least))
+    }
+
+    fn of_shape(regions: &[Vec<MachineSize>], layout: Layout<'a>, shape: RoleCounts) -> Self {
         let assignments = regions.iter().flat_map(|sizes| layout.place(shape, sizes));
-        Self { shape, assignments: assignments.collect() }
+        Self { layout, shape, assignments: assignments.collect() }
+    }
+
+    /// Some machines are always slow, and their gateways' clients go to the others. So machines that
+    /// are needed anyway take more gateways, while those are busy and there is room.
+    fn with_spare_gateways(
+        mut self,
+        regions: &[Vec<MachineSize>],
+        is_good: PlacementTest<'_>,
+    ) -> Self {
+        while let Some(shape) = self.layout.with_another_gateway(self.shape)
+            && let more = Self::of_shape(regions, self.layout, shape)
+            && is_good(&more.assignments)
+            && more.machines_used() == self.machines_used()
+        {
+            self = more;
+        }
+        self
     }
 
     fn machines_used(&self) -> usize {
@@ -214,14 +236,14 @@ fn fits(assignments: &[Assignment]) -> bool {
 
 /// Beyond the smallest cluster, dedicated hubs are preferred, so that no other role's IO delays
 /// their syncs.
-fn smallest_that_fits(
-    input: &PlanInput,
+fn smallest_that_fits<'a>(
+    input: &'a PlanInput,
     regions: &[Vec<MachineSize>],
     is_good: PlacementTest<'_>,
-) -> Option<Placement> {
+) -> Option<Placement<'a>> {
     let smallest = Layout::both(input, regions.len(), input.fewest_machines());
     let on_all = Layout::both(input, regions.len(), fewest(regions));
-    let fewest_machines = |layout: Layout<'_>| {
+    let fewest_machines = |layout: Layout<'a>| {
         let placed = layout.growing().map(|layout| Placement::of(regions, layout));
         placed.filter(|it| is_good(&it.assignments)).min_by_key(Placement::machines_used)
     };
@@ -229,11 +251,11 @@ fn smallest_that_fits(
 }
 
 /// The fewest cells that fit, with the hubs and the copies that so many machines allow.
-fn spread(
-    input: &PlanInput,
+fn spread<'a>(
+    input: &'a PlanInput,
     regions: &[Vec<MachineSize>],
     is_good: PlacementTest<'_>,
-) -> Option<Placement> {
+) -> Option<Placement<'a>> {
     let largest = Layout::both(input, regions.len(), fewest(regions))[0];
     largest.growing().map(|it| Placement::of(regions, it)).find(|it| is_good(&it.assignments))
 }
@@ -245,15 +267,15 @@ fn fewest(regions: &[Vec<MachineSize>]) -> usize {
 
 /// Uses every machine that all regions have. Hubs share machines with workers only if that relieves a shortage of cores,
 /// and the second key-value copy is dropped if the disks cannot hold it.
-fn on_every_machine(input: &PlanInput, regions: &[Vec<MachineSize>]) -> Placement {
-    let place = |layout: Layout<'_>| Placement::of(regions, layout);
-    let within_disks = |layout: Layout<'_>| match place(layout) {
+fn on_every_machine<'a>(input: &'a PlanInput, regions: &[Vec<MachineSize>]) -> Placement<'a> {
+    let place = |layout: Layout<'a>| Placement::of(regions, layout);
+    let within_disks = |layout: Layout<'a>| match place(layout) {
         placement if placement.utilization(Resource::Disk) <= 1.0 => placement,
         _ => place(layout.with_copies(1)),
     };
     let mut layouts = Layout::both(input, regions.len(), fewest(regions));
     layouts.truncate(if input.spread { 1 } else { 2 });
-    let short = |placement: &Placement| placement.utilization(Resource::Cores).max(1.0);
+    let short = |placement: &Placement<'_>| placement.utilization(Resource::Cores).max(1.0);
     let best = layouts.into_iter().map(within_disks).min_by(|a, b| short(a).total_cmp(&short(b)));
     best.expect("the machines were counted")
 }

@@ -11,8 +11,8 @@ const BUSIEST_CORES: f64 = 0.5;
 const BUSIEST_CORES_WITH_PACKETS: f64 = 0.75;
 /// The highest utilization of a role's own thread by its work. The thread also has its fixed
 /// overhead, and must be able to catch up at several times its usual rate.
-const BUSIEST_THREAD: f64 = 0.3;
-/// A gateway never has to catch up. It needs room only for twice its load.
+pub(crate) const BUSIEST_THREAD: f64 = 0.3;
+/// A gateway never has to catch up, so no machine is added for it until it lacks room for twice its load.
 const BUSIEST_GATEWAY_THREAD: f64 = 0.45;
 /// The rest of a disk is its reserve, and room for compaction.
 const FULLEST_DISK: f64 = 14.0 / 16.0;

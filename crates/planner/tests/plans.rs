@@ -214,6 +214,13 @@ fn machines_that_are_needed_only_for_their_disks_add_no_gateways() {
 }
 
 #[test]
+fn gateways_of_the_peak_have_room_for_the_clients_of_a_third_of_them() {
+    let (input, size) = (PlanInput::new(ExpectedLoad::PEAK), MachineSize { cores: 4, disk_gb: 22 });
+    let shape = plan_for_size(ClusterId(1), &input, &REGIONS, size).unwrap().shape;
+    assert!(input.demand(shape, RoleKind::Gateway).gateway_thread * 1.5 <= 0.45);
+}
+
+#[test]
 fn a_machine_has_room_for_the_packets_of_its_calls() {
     let size = MachineSize { cores: 1, disk_gb: 500 };
     let [free, costly] = [0.0, Costs::default().packet_us].map(|packet_us| {

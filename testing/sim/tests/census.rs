@@ -4,7 +4,7 @@ use std::sync::Mutex;
 use std::time::Duration;
 
 use cap::Cap;
-use meridian_model::cluster::ClusterFile;
+use meridian_model::cluster::{ClusterFile, RoleName::Gateway};
 use meridian_model::{Attributes, Cluster, ClusterId, StoreKind};
 use meridian_planner::{ExpectedLoad, MachineSize, PlanInput, RoleKind, plan_for_size};
 use meridian_sim::census::{self, Census, eleven_per_region, thousand_nodes};
@@ -89,16 +89,32 @@ fn the_cluster_that_is_advised_for_the_peak_sends_its_stores_few_bytes() {
     assert!(census.bytes_to_stores < census.bytes / 10.0);
 }
 
-/// With small disks the peak needs more cells than its work does, and so more packets.
-#[test]
-fn the_whole_peak_takes_a_quarter_of_a_million_packets_on_machines_of_four_cores() {
+/// A census of the whole peak on the cluster that is advised for four cores and large disks, with
+/// only its first so many ordinary gateways in each region.
+fn of_the_whole_peak(most_gateways: usize) -> Census {
     let size = MachineSize { cores: 4, disk_gb: 200 };
     let input = PlanInput::new(ExpectedLoad::PEAK);
     let plan = plan_for_size(ClusterId(1), &input, &["east", "central", "west"], size).unwrap();
+    let mut file = plan.with_attributes(Attributes::freight()).cluster.file().clone();
+    for region in file.nodes.chunk_by_mut(|a, b| a.region == b.region) {
+        let ordinary = region.iter_mut().filter(|it| it.roles.contains(&Gateway) && !it.express);
+        ordinary.skip(most_gateways).for_each(|node| node.roles.retain(|role| *role != Gateway));
+    }
     let attributes = ExpectedLoad::PEAK.writes();
     let load = ExpectedLoad { attributes, attributes_per_write: 1.0, ..ExpectedLoad::PEAK };
-    let census = take(plan.with_attributes(Attributes::freight()).cluster, load, 200);
-    assert!(census.packets <= 250_000.0 && census.query_packets <= 140_000.0);
+    take(Cluster::new(file).unwrap(), load, 200)
+}
+
+/// With small disks the peak needs more cells than its work does, and so more packets.
+#[test]
+fn the_whole_peak_takes_a_quarter_of_a_million_packets_on_machines_of_four_cores() {
+    assert!(of_the_whole_peak(usize::MAX).packets <= 250_000.0);
+}
+
+/// Seven gateways are the fewest that the peak needs. Each further one has fewer gets to batch.
+#[test]
+fn the_queries_of_the_whole_peak_share_packets() {
+    assert!(of_the_whole_peak(7).query_packets <= 140_000.0);
 }
 
 /// The limits of several tests would be too easy for a smaller layout.
