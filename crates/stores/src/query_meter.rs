@@ -56,6 +56,11 @@ impl QueryMeter {
         if self.is_abandoned() { Err(QueryError::Unavailable) } else { Ok(()) }
     }
 
+    /// Fails now if the budget has no room for the work that is expected, so that little is done twice.
+    pub(crate) fn foresee(&self, work: u64) -> Result<(), QueryError> {
+        if work > self.left() as u64 { Err(QueryError::OverBudget(self.budget)) } else { Ok(()) }
+    }
+
     /// Call this before the answer grows to `bytes`.
     #[inline]
     pub fn hold(&self, bytes: usize) -> Result<(), QueryError> {

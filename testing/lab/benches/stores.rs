@@ -6,18 +6,21 @@
 //!
 //! With `MARKS` at 1, each write has an `as_of` from the last two seconds. At 2, every shipment is
 //! also given old marks first, and the run ends with the backlog of a region that was cut off for all of it.
+//!
+//! An index is also searched as often as one shard is at the peak, under the budgets that a gateway gives.
 
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
 use std::thread;
 use std::time::{Duration, Instant};
 
 use meridian_freight::{EntityKind::Shipment, Freight, Recipe, Zipfian};
+use meridian_model::query::{Query, QueryAnswer, QueryBudget, QueryError};
 use meridian_model::{
     AsOf, Attributes, Buckets, Changes, Date, Entry, Key, LogTime, Position, Region, RequestId,
     StoreKind, Write,
 };
 use meridian_protocol::records::FeedBatch;
-use meridian_stores::{Medium, SaveUrgency, Store, StoreSpec, Tuning};
+use meridian_stores::{AnswerError, Medium, QueryMeter, SaveUrgency, Store, StoreSpec, Tuning};
 use rand::{RngExt, SeedableRng};
 use rand_pcg::Pcg64Mcg;
 use rustix::time::{ClockId, clock_gettime};
@@ -26,6 +29,7 @@ use rustix::time::{ClockId, clock_gettime};
 static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
 
 const FOLD: Duration = Duration::from_millis(10);
+const BETWEEN_SEARCHES: Duration = Duration::from_millis(6);
 const WRITES_PER_FOLD: u64 = 312;
 const FIRST_POSITION: Position = Position(400_000_000_000_000);
 /// When the run begins, in microseconds since 1970.
@@ -76,20 +80,22 @@ fn measure(
     let save = || store.save_urgency() >= SaveUrgency::Due && store.save().map(|()| true).unwrap();
     let elsewhere = || cpu_time(ClockId::ProcessCPUTime) - cpu_time(ClockId::ThreadCPUTime);
     let before = elsewhere();
-    let (applying, stalled, lag) = thread::scope(|scope| {
+    let ((applying, stalled, lag), searching) = thread::scope(|scope| {
+        let searches = (kind == StoreKind::Index)
+            .then(|| scope.spawn(|| search(store, freight, BETWEEN_SEARCHES / speed, &is_over)));
         scope.spawn(|| repeat(&save));
         scope.spawn(|| repeat(&|| store.compact(None).unwrap()));
         let fed = feed(store, freight, (folds, speed), marks > 0);
         is_over.store(true, Relaxed);
         scope.spawn(|| store.save().unwrap());
-        fed
+        (fed, searches.map_or(0.0, |it| it.join().unwrap()))
     });
     let each = |seconds: f64| seconds * 1e6 / (u64::from(folds) * WRITES_PER_FOLD) as f64;
     println!(
         "{kind}: {:.2} µs to apply a write, and {:.2} to save and compact it; \
          stalled by saves for {stalled:.1?}, and at most {lag:.1?} behind",
         each(applying),
-        each(elsewhere() - before),
+        each(elsewhere() - before - searching),
     );
     if marks == 2 {
         merge_backlog(store, freight, folds);
@@ -99,6 +105,32 @@ fn measure(
         let _reopened = meridian_stores::open(&spec, Medium::Folder(folder.path())).unwrap();
         println!("{:.2} s to open it again", cpu_time(ClockId::ThreadCPUTime) - before);
     }
+}
+
+/// Searches until the run is over, prints what that cost, and returns its seconds of CPU time.
+fn search(store: &dyn Store, freight: &Freight, interval: Duration, is_over: &AtomicBool) -> f64 {
+    let (rng, began) = (&mut Pcg64Mcg::seed_from_u64(4), Instant::now());
+    let (mut searches, mut restarts, mut hits) = (0, 0, 0);
+    while !is_over.load(Relaxed) {
+        let search = freight.search_for(rng.random_range(0..freight.count(Shipment)), rng);
+        let (query, mut budget) =
+            (Query::Search { search, after: None, limit: 100 }, QueryBudget::Light);
+        hits += loop {
+            match store.answer_under(&QueryMeter::new(budget), store.applied().position, &query) {
+                Ok(QueryAnswer::Hits { hits, .. }) => break hits.len(),
+                Err(AnswerError::Query(QueryError::OverBudget(_))) => budget = budget.next(),
+                other => panic!("a search was answered with {other:?}"),
+            }
+            restarts += 1;
+        };
+        searches += 1;
+        thread::sleep((interval * searches).saturating_sub(began.elapsed()));
+    }
+    let seconds = cpu_time(ClockId::ThreadCPUTime);
+    let [micros, restarts, hits] =
+        [seconds * 1e6, restarts.into(), hits as f64].map(|all| all / f64::from(searches));
+    println!("a search: {micros:.0} µs, {restarts:.2} larger budgets and {hits:.1} hits");
+    seconds
 }
 
 /// A third as many writes as the run had, with times from all of it.

@@ -35,6 +35,9 @@ const ZONE_STEPS: usize = 32;
 /// A search yields at the end of the step in which it has done this much work.
 const YIELD_WORK: u64 = QueryBudget::Medium.work() / 4;
 
+/// After so many zones beyond its first, a search begins to estimate the work that is left.
+const UNUSUAL_ZONES: Zone = 1;
+
 /// A hit's size in a page, beyond its key.
 pub(super) const HIT_OVERHEAD: usize = 32;
 
@@ -70,6 +73,11 @@ impl<'a> HitPage<'a> {
         meter.hold(self.bytes)?;
         self.found.push((Ordinal(entity), key));
         Ok(true)
+    }
+
+    /// About how many more zones fill the page, if its hits so far came from `searched` of them.
+    fn zones_to_fill(&self, searched: Zone) -> Zone {
+        ((self.limit - self.found.len()) * searched as usize / (self.found.len() + 1)) as Zone
     }
 
     pub(super) fn into_hits(self) -> Vec<Hit> {
@@ -118,6 +126,7 @@ impl Searcher<'_> {
         let clauses = terms.iter().map(|(term, columns)| self.clause(first, term, columns));
         let mut clauses = clauses.collect::<Result<Vec<_>, _>>()?;
         let (mut keys, mut marks) = (KeyReader::new(self.engine), Bitmap::new(self.layout));
+        let mut usual_from = began;
         while let (zone, from) = self.layout.split(hits.next)
             && zone < self.zones
         {
@@ -137,6 +146,16 @@ impl Searcher<'_> {
                 None if zone + 1 < self.zones => self.layout.join(zone + 1, 0),
                 None => break,
             };
+            // The first zones also pay for sorting the recent postings, so they foretell too much.
+            match (rest, (zone - first).checked_sub(UNUSUAL_ZONES)) {
+                (None, Some(0)) => usual_from = self.meter.spent(),
+                (None, Some(usual)) => {
+                    let each = (self.meter.spent() - usual_from) / u64::from(usual);
+                    let zones = hits.zones_to_fill(zone - first + 1).min(self.zones - zone - 1);
+                    self.meter.foresee(each * u64::from(zones))?;
+                }
+                _ => {}
+            }
             if self.meter.spent() - began >= YIELD_WORK {
                 return Ok(None);
             }
@@ -344,6 +363,28 @@ mod tests {
     use crate::index::Index;
     use crate::index::rows::RowTable;
     use crate::{AnswerError, EngineStore, Medium, MemoryDisk, Store, StoreError, Tuning};
+
+    #[test]
+    fn a_search_of_too_many_zones_for_its_budget_gives_up_after_a_few() {
+        let tuning = Tuning::tiny();
+        let spec = crate::common::spec(StoreKind::Index, tuning);
+        let engine = Medium::Memory(&MemoryDisk::default()).engine(&tuning).unwrap();
+        let store = EngineStore::<Index>::open(engine, &spec).unwrap();
+        let fish = Changes::from_iter([("description", Some(ValueRef::String("fish")))]);
+        let entities = (0..30_000).map(|number| (Key::from(number.to_string()), fish.clone()));
+        store.import(&entities.collect::<BTreeMap<_, _>>(), &0.into()).unwrap();
+
+        let ask = |text, meter: &QueryMeter| {
+            let query =
+                Query::Search { search: crate::common::by_text(text), after: None, limit: 100 };
+            store.answer_under(meter, Position::ZERO, &query)
+        };
+        let light = QueryMeter::new(QueryBudget::Light);
+        assert_eq!(ask("rice", &light), Err(QueryError::OverBudget(QueryBudget::Light).into()));
+        assert!(light.spent() < QueryBudget::Light.work() / 10);
+        assert!(ask("rice", &QueryMeter::new(QueryBudget::Medium)).is_ok());
+        assert!(ask("fish", &QueryMeter::new(QueryBudget::Light)).is_ok());
+    }
 
     #[test]
     fn a_common_term_is_read_only_where_the_page_lies() {
