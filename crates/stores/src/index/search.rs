@@ -35,8 +35,8 @@ const ZONE_STEPS: usize = 32;
 /// A search yields at the end of the step in which it has done this much work.
 const YIELD_WORK: u64 = QueryBudget::Medium.work() / 4;
 
-/// After so many zones beyond its first, a search begins to estimate the work that is left.
-const UNUSUAL_ZONES: Zone = 1;
+/// After so many zones, a search expects each of the others to cost as much as the cheapest so far.
+const SAMPLED_ZONES: Zone = 4;
 
 /// A hit's size in a page, beyond its key.
 pub(super) const HIT_OVERHEAD: usize = 32;
@@ -126,10 +126,11 @@ impl Searcher<'_> {
         let clauses = terms.iter().map(|(term, columns)| self.clause(first, term, columns));
         let mut clauses = clauses.collect::<Result<Vec<_>, _>>()?;
         let (mut keys, mut marks) = (KeyReader::new(self.engine), Bitmap::new(self.layout));
-        let mut usual_from = began;
+        let mut least_work = u64::MAX;
         while let (zone, from) = self.layout.split(hits.next)
             && zone < self.zones
         {
+            let spent_before = self.meter.spent();
             clauses.sort_by_key(|clause| clause.size);
             let (proposed, rest) = self.propose(zone, from, &mut clauses[0])?;
             for offset in self.eliminate(zone, proposed, &mut clauses[1..], &mut marks)? {
@@ -146,15 +147,13 @@ impl Searcher<'_> {
                 None if zone + 1 < self.zones => self.layout.join(zone + 1, 0),
                 None => break,
             };
-            // The first zones also pay for sorting the recent postings, so they foretell too much.
-            match (rest, (zone - first).checked_sub(UNUSUAL_ZONES)) {
-                (None, Some(0)) => usual_from = self.meter.spent(),
-                (None, Some(usual)) => {
-                    let each = (self.meter.spent() - usual_from) / u64::from(usual);
-                    let zones = hits.zones_to_fill(zone - first + 1).min(self.zones - zone - 1);
-                    self.meter.foresee(each * u64::from(zones))?;
+            if (from, rest) == (0, None) {
+                least_work = least_work.min(self.meter.spent() - spent_before);
+                let searched = zone - first + 1;
+                let to_come = hits.zones_to_fill(searched).min(self.zones - zone - 1);
+                if searched >= SAMPLED_ZONES {
+                    self.meter.foresee(least_work * u64::from(to_come))?;
                 }
-                _ => {}
             }
             if self.meter.spent() - began >= YIELD_WORK {
                 return Ok(None);
