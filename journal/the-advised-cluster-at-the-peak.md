@@ -9,3 +9,60 @@ One machine of 32 cores holds a third of the peak and a thirtieth of the data, s
 2. Does it then hold twice the peak for a minute?
 
 The smallest cluster that answers them is the advised one: 99 machines with 22 GiB of disk. The load generators get machines of their own, since [beside the workers they spoiled the tail](where-the-time-goes.md).
+
+## The first run: right answers, and every aim but frames missed
+[The run](reports/advised-99-machines.json) was of b069b097, with TLS, tokens and `--pipelined`, for 450 s. It had 30 more machines for the generators.
+**None of 117 million answers was wrong, no outcome stayed unknown, and `verify` agreed.** The hosts took 59 of the nodes' 396 cores, and more than two cores from several machines.
+Triples are east / central / west, in ms. Waits are those of the median second.
+
+| seconds | what happened | updates acked | cold p50 | cold p99 | cores |
+|---|---|---|---|---|---|
+| 0 to 30 | a cold start | 58.2% | 181 / 154 / 174 | 764 / 366 / 279 | 107 |
+| 30 to 60 | nothing | 97.1% | 150 / 145 / 164 | 472 / 322 / 343 | 109 |
+| 60 to 200 | the leading hub and a worker are each paused, and each killed | 88.7% | 133 / 163 / 171 | 348 / 381 / 413 | 102 |
+| 200 to 360 | a hub and a worker are destroyed, and made good | 87.6% | 154 / 151 / 187 | 325 / 303 / 426 | 105 |
+| 360 to 420 | twice the peak | 36.7% | none / 1,180 / 1,905 | none / none / none | 109 |
+| 420 to 450 | the peak again | 86.3% | 172 / 159 / 176 | 298 / 470 / 444 | 106 |
+
+Over the run, 55% of hot transactions committed within a second. From 30 to 60 s the nodes sent 253,000 frames and 736 MB a second.
+Cold transactions kept their rate through every fault. The destroyed worker's stores were made again in 184 s, with no operator.
+**Twice the peak was not held:** fewer updates were served than at the peak.
+
+### Why
+- **There were too few gateways.** A region had seven ordinary ones. A call cost its gateway 47 µs, and its machine 63 µs more for packets, so a machine was full at about 22,000 calls a second. The mean was 17,000, and one or two of the seven were always on a slow host.
+- **Clients that left a slow gateway piled onto a few others, and stayed.** For minutes, gateways had between none and 23,000 writes a second, where the mean was 12,000.
+- **A full gateway collapsed.** It served about 10,000 writes a second, and refused calls for want of grants from stores that were idle.
+- **One cold index shard held back every writer** for the first 25 s.
+- **Searches took 18 cores,** where a run on small data shows almost none. Each walks all 42 zones of every shard, and 44% of those walks used up a light budget and began again.
+
+The earlier run on 75 machines acked 98.5%, with a gateway on each of its 66 workers. So [cells](cells.md) saved two fifths of the frames, and made the cluster worse at its job.
+The census could not show that, since its machines are all alike and its clients never move.
+
+| the nodes' cores, from 30 to 60 s | |
+|---|---|
+| stripes and key-value stores, with their reads | 44 |
+| gateways and their connections | 24 |
+| indexes' searches and applies | 18 |
+| saves and compaction | 9 |
+| hubs | 5 |
+| log writers | 3 |
+| all | 104 |
+| besides: the machines' own work, mostly on packets | 65 |
+
+### What changed
+- **Machines that a plan needs anyway take more ordinary gateways,** until those are as idle as other roles' threads. The peak now gets ten in a region, and its census has 234,000 frames on large disks, where it had 211,000.
+  A fourth express gateway as well made that 260,000, so it was left out. Charging every gateway 40 µs a call gave twelve, but asked for more machines of eight cores, which had not been short.
+- **A search stops as soon as its budget is sure to be too small.** `cargo bench -p meridian-lab --bench stores -- index 44000000 80` now searches too. Each row is one run on a crowded machine, so the last column, which divides by the cost of a write in the same run, is the fairer one.
+
+| the work left is estimated from | µs a search | share that needs a larger budget | in writes |
+|---|---|---|---|
+| nothing | 1,673 | 44% | 764 |
+| the last zone | 1,414 | 99% | 552 |
+| the mean of the zones so far | 1,303 | 66% | 592 |
+| **the cheapest of at least four zones** | 1,590 | 45% | 609 |
+
+The middle rows send searches to the gateways' few slots for costly queries without need. What remains is flat: three pages are read for each zone, and their lists are intersected.
+
+### Our mistake
+The first start was missed, because one slow machine took nine minutes over its share of the import, where the others took four. The benchmark can now use an import that is already there.
+The comparison of the stores then took nine minutes, since an archive's digest reads its objects about four times. The cluster cost 271 core-hours, of which the load was 65.
