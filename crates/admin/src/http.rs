@@ -89,7 +89,8 @@ impl AdminConnection {
         parse(self.request(server, path, Some(body), timeout).await?)
     }
 
-    async fn request(
+    /// As the function [`request`].
+    pub async fn request(
         &mut self,
         server: HttpEndpoint<'_>,
         path: &str,

@@ -82,6 +82,13 @@ fn late_scans_and_the_backlog_of_a_cut_off_region_replace_nothing_newer() {
     assert_fully_checked(&pass(&workload, &["--scale", "0.1"]));
 }
 
+#[test]
+fn callers_over_http_are_checked_like_the_others() {
+    let report = pass(&format!("http_share = 0.5\n{WORKLOAD}"), &[]);
+    assert_eq!(report["failures"].get("invalid"), None);
+    assert_fully_checked(&report);
+}
+
 /// The report of a run whose dispatchers fail over, while west has this fault for all three seconds.
 fn failing_over(fault: &str) -> Value {
     let keys = "[transactions]\nfail_over = true\ndeadline_ms = 20_000";

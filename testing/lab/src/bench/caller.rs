@@ -11,6 +11,7 @@ use meridian_model::cluster::{NodeConfig, RoleName};
 use meridian_model::{Cluster, Region};
 
 use super::abroad::WaysAbroad;
+use super::http::{HttpCaller, JsonCall, widen_selections};
 use crate::lock;
 
 /// For connecting, and for the calls that are not measured.
@@ -51,6 +52,8 @@ pub(crate) struct CallerFactory {
     recorder: Arc<Mutex<Recorder>>,
     /// The regions that the workload destroys.
     doomed: Vec<Region>,
+    /// The cluster, and the share of its clients that call it over HTTP.
+    http: Option<(Arc<Cluster>, f64)>,
 }
 
 impl CallerFactory {
@@ -80,7 +83,13 @@ impl CallerFactory {
             epoch,
             recorder: Arc::new(spool.recorder().into()),
             doomed,
+            http: None,
         }
+    }
+
+    /// This `share` of its callers use [no library](super::http) for their writes, gets and transactions.
+    pub(crate) fn with_http(self, cluster: &Arc<Cluster>, share: f64) -> Self {
+        Self { http: Some((Arc::clone(cluster), share)), ..self }
     }
 
     /// The caller stays in its region, unless it is a dispatcher that has [ways abroad](WaysAbroad).
@@ -93,7 +102,13 @@ impl CallerFactory {
         let config = self.configs[region][usize::from(label != DISPATCHER)].clone();
         let (client, region) = (Client::connect(config.label(label)).await, Region(region as u8));
         let client = client.with_context(|| format!("client {number} could not connect"))?;
-        Ok(RecordingClient { client, number, region, factory: self.clone() })
+        let http = self.http.as_ref().and_then(|(cluster, share)| {
+            let among_first = |clients: u32| (f64::from(clients) * share) as u32;
+            let nth = among_first(number);
+            let caller = || HttpCaller::new(cluster, region, label == DISPATCHER, nth);
+            (among_first(number + 1) > nth).then(caller)
+        });
+        Ok(RecordingClient { client, http, number, region, factory: self.clone() })
     }
 
     fn now(&self) -> meridian_model::Instant {
@@ -103,6 +118,7 @@ impl CallerFactory {
 
 pub(crate) struct RecordingClient {
     client: Client,
+    http: Option<HttpCaller>,
     number: u32,
     region: Region,
     factory: CallerFactory,
@@ -118,7 +134,10 @@ impl RecordingClient {
     }
 
     /// Gives the call an id and the client's bookmark, and until `deadline` to be answered.
-    pub(crate) fn prepare(&self, call: Call, deadline: Instant) -> PreparedRequest {
+    pub(crate) fn prepare(&self, mut call: Call, deadline: Instant) -> PreparedRequest {
+        if self.http.is_some() {
+            widen_selections(&mut call);
+        }
         self.client.prepare(call).with_timeout(deadline.saturating_duration_since(Instant::now()))
     }
 
@@ -155,7 +174,16 @@ impl RecordingClient {
         closing: bool,
     ) -> Result<CallResponse, Error> {
         let sent = self.factory.now();
-        let result = self.client.send(request).await;
+        let over_http =
+            self.http.as_ref().and_then(|it| Some((it, JsonCall::of(request.request())?)));
+        let result = match over_http {
+            Some((http, call)) => {
+                Box::pin(http.send(request.request(), call)).await.inspect(|it| {
+                    self.client.join_bookmark(&it.bookmark).expect("it calls one cluster");
+                })
+            }
+            None => self.client.send(request).await,
+        };
         let mut regions = request.regions();
         let exchange = Exchange {
             client: self.number,

@@ -9,6 +9,7 @@ mod abroad;
 mod caller;
 mod faults;
 mod final_reads;
+mod http;
 mod latencies;
 mod load;
 mod noise;

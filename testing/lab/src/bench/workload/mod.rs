@@ -22,6 +22,9 @@ const MOST_SECONDS: f64 = 30.0 * 86_400.0;
 pub struct Workload {
     pub seed: u64,
     pub duration_s: f64,
+    /// The share of the clients that use HTTP with no library, and so ignore the shedding level.
+    #[serde(default)]
+    pub http_share: f64,
     pub data: DataSpec,
     pub regions: RegionsSpec,
     pub updates: UpdatesSpec,
@@ -244,6 +247,7 @@ impl Workload {
         let Self { updates, transactions, reads, regions, .. } = self;
         let mut numbers = vec![
             ("duration_s", self.duration_s, MOST_SECONDS),
+            ("http_share", self.http_share, 1.0),
             ("updates.attributes_per_s", updates.attributes_per_s, 1e12),
             ("updates.zipf", updates.zipf, 100.0),
             ("updates.on_hot_containers", updates.on_hot_containers, 1.0),

@@ -1,0 +1,99 @@
+//! A caller with no client library. It sends JSON over HTTP/1.1 to one gateway, and heeds nothing but a
+//! refusal's `retry_after_ms`: it ignores the shedding level, and does not mark its transactions' reads.
+
+mod json;
+
+use std::collections::BTreeSet;
+use std::sync::Mutex;
+use std::time::{Duration, Instant};
+
+use meridian_admin::http::{AdminConnection, HttpEndpoint};
+use meridian_model::api::{CallRequest, CallResponse, Code, Error};
+use meridian_model::{Cluster, Credentials, Region};
+use tokio::sync::Semaphore;
+
+pub(super) use self::json::{JsonCall, widen_selections};
+use crate::lock;
+
+/// The size of its pool, as in Python's `requests`. Further calls wait for a connection.
+const CONNECTIONS: usize = 10;
+/// An answer is awaited this long after its deadline, so that its connection can be used again.
+const GRACE: Duration = Duration::from_secs(1);
+
+pub(super) struct HttpCaller {
+    address: String,
+    credentials: Option<Credentials>,
+    places: Semaphore,
+    idle: Mutex<Vec<AdminConnection>>,
+    /// The sequences of the requests that may have taken effect. A later refusal does not settle one.
+    in_doubt: Mutex<BTreeSet<u64>>,
+}
+
+impl HttpCaller {
+    /// Callers take their region's gateways in turn, by their `number`.
+    pub(super) fn new(cluster: &Cluster, region: Region, is_dispatcher: bool, number: u32) -> Self {
+        let gateways = cluster.gateways_for(region, is_dispatcher);
+        let host = cluster.host(gateways[number as usize % gateways.len()]);
+        Self {
+            address: cluster.nodes()[host.expect("a gateway has a node")].api.clone(),
+            credentials: cluster.credentials().cloned(),
+            places: Semaphore::new(CONNECTIONS),
+            idle: Mutex::default(),
+            in_doubt: Mutex::default(),
+        }
+    }
+
+    /// Tries again after each refusal, for as long as the request's timeout allows.
+    pub(super) async fn send(
+        &self,
+        request: &CallRequest,
+        mut call: JsonCall,
+    ) -> Result<CallResponse, Error> {
+        let deadline = Instant::now() + request.timeout;
+        let answer = loop {
+            let answer = self.send_once(&mut call, deadline).await;
+            let refusal = answer.as_ref().err().filter(|error| error.code.is_refusal());
+            match refusal.and_then(|error| error.retry_after) {
+                Some(wait) if Instant::now() + wait < deadline => tokio::time::sleep(wait).await,
+                _ => break answer,
+            }
+        };
+        let Some(key) = request.call.idempotency_key() else { return answer };
+        let mut in_doubt = lock(&self.in_doubt);
+        let was_in_doubt = in_doubt.remove(&key.id.sequence);
+        match answer {
+            Err(error)
+                if error.code == Code::Unknown || (was_in_doubt && error.code.is_refusal()) =>
+            {
+                in_doubt.insert(key.id.sequence);
+                Err(Error::new(Code::Unknown, error.message))
+            }
+            answer => answer,
+        }
+    }
+
+    async fn send_once(
+        &self,
+        call: &mut JsonCall,
+        deadline: Instant,
+    ) -> Result<CallResponse, Error> {
+        let place = tokio::time::timeout_at(deadline.into(), self.places.acquire()).await;
+        let timeout = deadline.saturating_duration_since(Instant::now());
+        if place.is_err() || timeout.as_millis() == 0 {
+            return Err(Error::new(Code::Overloaded, "no connection was free in time"));
+        }
+        let mut connection = lock(&self.idle).pop().unwrap_or_default();
+        let server =
+            HttpEndpoint { address: &self.address, credentials: self.credentials.as_ref() };
+        let body = Some(call.body(timeout));
+        let answer = connection.request(server, call.path, body, timeout + GRACE).await;
+        lock(&self.idle).push(connection);
+        let no_answer = |why: String| Error::new(call.code_if_unanswered(), why);
+        let (status, body) = answer.map_err(|error| no_answer(format!("{error:#}")))?;
+        let answer = call.answer(status, &body);
+        match answer.map_err(|it| Error::invalid(format!("an unreadable answer: {it:#}")))? {
+            Ok(_) if Instant::now() > deadline => Err(no_answer("the answer came too late".into())),
+            answer => answer,
+        }
+    }
+}
