@@ -1,12 +1,13 @@
 //! `meridian status`: what is wrong and what to do, who leads, and how far each part has come.
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use anyhow::Result;
 use meridian_admin::{ClusterStatus, Finding, MoveSummary, SetSummary, UpgradeSummary, diagnose};
 use meridian_model::{Lane, Peer, Position, Region, StoreKind};
 use meridian_protocol::RegionHealth;
-use meridian_protocol::status::Hotspot;
+use meridian_protocol::status::{Hotspot, Status};
 use serde::Serialize;
 use serde_json::json;
 
@@ -48,13 +49,13 @@ pub(crate) async fn run(context: &GlobalArgs) -> Result<Exit> {
                "up": answer.is_ok(), "status": answer.as_ref().ok()})
     });
     let (moves, rebuilds) = (MoveSummary::all(cluster), SetSummary::all(&status));
-    let upgrade = UpgradeSummary::of(&status);
+    let (upgrade, slow) = (UpgradeSummary::of(&status), slow_nodes(&status));
     let json = json!({
         "healthy": problems.is_empty(), "problems": problems, "position": status.head(),
         "merger_leader": merger, "regions": regions, "nodes": nodes.collect::<Vec<_>>(),
         "findings": findings, "hottest": hottest, "fullest_ids": ids, "upgrade": upgrade,
         "configuration": cluster.version().number, "moves": moves,
-        "shards": shard_counts(cluster), "rebuilds": rebuilds,
+        "shards": shard_counts(cluster), "rebuilds": rebuilds, "slow_nodes": slow,
     });
     let headline = match findings.len() {
         0 => "Healthy".to_owned(),
@@ -67,6 +68,12 @@ pub(crate) async fn run(context: &GlobalArgs) -> Result<Exit> {
     text.extend(upgrade.advice.map(|advice| format!("{advice}\n")));
     text.extend(findings.iter().map(paragraph));
     text += &format!("\n{}\n{}", region_table(&regions), node_table(&status));
+    if !slow.is_empty() {
+        let names = Vec::from_iter(slow).join(", ");
+        text += &format!(
+            "\nWork goes round these nodes, which are far slower than their neighbours: {names}.\n"
+        );
+    }
     if !moves.is_empty() {
         text += "\nMoving:\n";
         text.extend(moves.iter().map(|it| format!("  {it}\n")));
@@ -81,6 +88,15 @@ pub(crate) async fn run(context: &GlobalArgs) -> Result<Exit> {
     }
     context.print(&json, &text);
     Ok(if status.nodes.iter().any(Result::is_ok) { Exit::Success } else { Exit::Error })
+}
+
+/// These are no problem for the cluster's health, since a large fleet always has some.
+fn slow_nodes(status: &ClusterStatus) -> BTreeSet<&str> {
+    let named = status.roles().flat_map(|(_, role)| match role {
+        Status::Gateway(gateway) => &gateway.slow_nodes[..],
+        _ => &[],
+    });
+    named.map(String::as_str).collect()
 }
 
 fn paragraph(Finding { headline, advice, runbook, details, count, .. }: &Finding) -> String {

@@ -17,6 +17,10 @@ async fn a_slow_node_fails_the_balancers_probe_until_it_recovers_and_still_serve
     assert!(body.contains("far slower than the others"), "{body}");
     assert_eq!(get(&other.0, "/servingz").await.0, 200);
     assert_eq!(get(&slow.0, "/readyz").await.0, 200);
+    let is_named = async || {
+        demo.command("status")["slow_nodes"].as_array()?.iter().find(|it| *it == "west-3").cloned()
+    };
+    eventually("status names it", is_named).await;
     slow.commit_something().await;
 
     demo.heal().await;
