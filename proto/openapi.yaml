@@ -22,6 +22,7 @@ paths:
       operationId: write
       summary: Set or remove attributes of one entity
       description: With an `id`, it must name its region, by the id's `stamp` or the header `meridian-region`, unless the cluster has only one. Any other region refuses it.
+      parameters: [{$ref: "#/components/parameters/Draw"}]
       requestBody:
         required: true
         content:
@@ -31,6 +32,7 @@ paths:
       responses:
         "200":
           description: It is durable.
+          headers: {meridian-level: {$ref: "#/components/headers/Level"}}
           content: {application/json: {schema: {$ref: "#/components/schemas/Written"}}}
         "400": {$ref: "#/components/responses/Invalid"}
         "401": {$ref: "#/components/responses/Unauthenticated"}
@@ -47,6 +49,7 @@ paths:
       description: |
         They are not atomic. Each is a request of its own, with its own `id` and result, and they may be
         logged in any order, except that those to one entity keep theirs. Resend those in the same order. If all are refused, so is the call.
+      parameters: [{$ref: "#/components/parameters/Draw"}]
       requestBody:
         required: true
         content:
@@ -56,6 +59,7 @@ paths:
       responses:
         "200":
           description: How each write ended.
+          headers: {meridian-level: {$ref: "#/components/headers/Level"}}
           content: {application/json: {schema: {$ref: "#/components/schemas/WriteResults"}}}
         "400": {$ref: "#/components/responses/Invalid"}
         "401": {$ref: "#/components/responses/Unauthenticated"}
@@ -71,6 +75,7 @@ paths:
       description: |
         It commits if nothing in `reads` was written after its `position`, and every condition holds
         just before the commit. It may be resent with the same `id` to any region.
+      parameters: [{$ref: "#/components/parameters/Draw"}, {$ref: "#/components/parameters/Stage"}]
       requestBody:
         required: true
         content:
@@ -85,9 +90,11 @@ paths:
       responses:
         "200":
           description: All of its writes took effect, at one position.
+          headers: {meridian-level: {$ref: "#/components/headers/Level"}}
           content: {application/json: {schema: {$ref: "#/components/schemas/Committed"}}}
         "409":
           description: A final verdict, with no effect. To try again, use a new id.
+          headers: {meridian-level: {$ref: "#/components/headers/Level"}}
           content:
             application/json:
               schema:
@@ -107,6 +114,7 @@ paths:
     post:
       operationId: read
       summary: Read entities at one position
+      parameters: [{$ref: "#/components/parameters/Draw"}, {$ref: "#/components/parameters/Stage"}]
       requestBody:
         required: true
         content:
@@ -116,6 +124,7 @@ paths:
       responses:
         "200":
           description: A snapshot.
+          headers: {meridian-level: {$ref: "#/components/headers/Level"}}
           content: {application/json: {schema: {$ref: "#/components/schemas/Snapshot"}}}
         "400": {$ref: "#/components/responses/Invalid"}
         "401": {$ref: "#/components/responses/Unauthenticated"}
@@ -128,6 +137,7 @@ paths:
     post:
       operationId: search
       summary: Find entities by values, ranges and words; sort them, and count them
+      parameters: [{$ref: "#/components/parameters/Draw"}, {$ref: "#/components/parameters/Stage"}]
       requestBody:
         required: true
         content:
@@ -137,6 +147,7 @@ paths:
       responses:
         "200":
           description: One page of keys.
+          headers: {meridian-level: {$ref: "#/components/headers/Level"}}
           content: {application/json: {schema: {$ref: "#/components/schemas/Hits"}}}
         "400": {$ref: "#/components/responses/Invalid"}
         "401": {$ref: "#/components/responses/Unauthenticated"}
@@ -149,6 +160,7 @@ paths:
     post:
       operationId: scan
       summary: List the entities whose keys start with a prefix
+      parameters: [{$ref: "#/components/parameters/Draw"}, {$ref: "#/components/parameters/Stage"}]
       requestBody:
         required: true
         content:
@@ -158,6 +170,7 @@ paths:
       responses:
         "200":
           description: One page of entities, in key order.
+          headers: {meridian-level: {$ref: "#/components/headers/Level"}}
           content: {application/json: {schema: {$ref: "#/components/schemas/SnapshotPage"}}}
         "400": {$ref: "#/components/responses/Invalid"}
         "401": {$ref: "#/components/responses/Unauthenticated"}
@@ -170,6 +183,7 @@ paths:
     post:
       operationId: history
       summary: List the writes to one entity, oldest first
+      parameters: [{$ref: "#/components/parameters/Draw"}, {$ref: "#/components/parameters/Stage"}]
       requestBody:
         required: true
         content:
@@ -179,6 +193,7 @@ paths:
       responses:
         "200":
           description: One page of changes.
+          headers: {meridian-level: {$ref: "#/components/headers/Level"}}
           content: {application/json: {schema: {$ref: "#/components/schemas/History"}}}
         "400": {$ref: "#/components/responses/Invalid"}
         "401": {$ref: "#/components/responses/Unauthenticated"}
@@ -316,6 +331,28 @@ components:
         a watch must name an entity or a prefix inside them. `verify` and `import` are for administrators.
         Request ids belong to the token's holder.
 
+  parameters:
+    Draw:
+      name: meridian-draw
+      in: header
+      description: |
+        The random number by which the caller found that `meridian-level` does not shed this send.
+        The gateway judges the same number, and draws its own only if there is none.
+      schema: {type: integer, minimum: 0, maximum: 999}
+    Stage:
+      name: meridian-transaction
+      in: header
+      description: Marks a call as part of a transaction. A `first` one is shed after any get, and a `later` one never.
+      schema: {type: string, enum: [first, later]}
+
+  headers:
+    Level:
+      description: |
+        Only while the gateway is busy. The thousandths that it sheds of this token's plain writes,
+        of its gets, and of its transactions' first calls. Later releases may add numbers.
+      schema: {type: string, pattern: "^[0-9]+(,[0-9]+){2,}$"}
+      example: "400,0,0"
+
   responses:
     Invalid:
       description: "`invalid`: fix the request. It had no effect."
@@ -327,6 +364,7 @@ components:
       description: "`refused`: this send had no effect. That says nothing of an earlier send."
       headers:
         Retry-After: {required: true, description: In seconds., schema: {type: integer, minimum: 1}}
+        meridian-level: {$ref: "#/components/headers/Level"}
       content: {application/json: {schema: {$ref: "#/components/schemas/Error"}}}
     Unknown:
       description: "`unknown`: it may yet take effect. Send it again with the same id to find out."

@@ -53,6 +53,10 @@ class Checked:
         if "$ref" in response:
             response = self.components["responses"][response["$ref"].rsplit("/")[-1]]
         for name, header in response.get("headers", {}).items():
+            if "$ref" in header:
+                header = self.components["headers"][header["$ref"].rsplit("/")[-1]]
+            if name not in answer.headers and not header.get("required"):
+                continue
             text = answer.headers[name]
             self.validator(header["schema"]).validate(int(text) if text.isdigit() else text)
         content = response["content"][

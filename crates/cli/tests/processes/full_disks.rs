@@ -100,7 +100,8 @@ async fn is_refused(gateway: &HttpGateway, call: &str, mut body: Value) {
     body["timeout_ms"] = 200.into();
     let refused = async || {
         let (_, answer) = gateway.call(call, &body).await;
-        answer["error"]["message"].as_str()?.contains("no room").then_some(())
+        let is_full = answer["error"]["message"].as_str()?.contains("no room");
+        (is_full && answer["error"]["region_wide"] == true).then_some(())
     };
     eventually("the gateway knows that there is no room", refused).await;
     let (started, timeout) = (Instant::now(), Duration::from_secs(30));
