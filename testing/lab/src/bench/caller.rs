@@ -102,12 +102,15 @@ impl CallerFactory {
         let config = self.configs[region][usize::from(label != DISPATCHER)].clone();
         let (client, region) = (Client::connect(config.label(label)).await, Region(region as u8));
         let client = client.with_context(|| format!("client {number} could not connect"))?;
-        let http = self.http.as_ref().and_then(|(cluster, share)| {
-            let among_first = |clients: u32| (f64::from(clients) * share) as u32;
-            let nth = among_first(number);
-            let caller = || HttpCaller::new(cluster, region, label == DISPATCHER, nth);
-            (among_first(number + 1) > nth).then(caller)
-        });
+        let mut http = None;
+        if let Some((cluster, share)) = &self.http
+            && let [nth, next] = [number, number + 1].map(|it| (f64::from(it) * share) as u32)
+            && next > nth
+        {
+            let stamp =
+                client.call(Call::Stamp).await?.stamp.context("the gateway gave no stamp")?;
+            http = Some(HttpCaller::new(cluster, stamp, label == DISPATCHER, nth));
+        }
         Ok(RecordingClient { client, http, number, region, factory: self.clone() })
     }
 

@@ -9,7 +9,7 @@ use meridian_api::json::{changes, parse_value, value};
 use meridian_model::api::{At, Call, CallRequest, CallResponse, Code, Error, Reply};
 use meridian_model::query::{Cell, EntityState};
 use meridian_model::{
-    Conflict, Edit, Key, Mark, Name, Outcome, Position, Read, Selection, Value, WriteIntent,
+    Conflict, Edit, Key, Mark, Name, Outcome, Position, Read, Selection, Stamp, Value, WriteIntent,
     WriteTarget,
 };
 use serde::Deserialize;
@@ -65,6 +65,10 @@ impl JsonCall {
         }
         request.bookmark.iter().for_each(|it| body["bookmark"] = it.to_string().into());
         Some(Self { path, body, entities })
+    }
+
+    pub(super) fn set_stamp(&mut self, stamp: Stamp) {
+        self.body.get_mut("id").into_iter().for_each(|id| id["stamp"] = stamp.to_string().into());
     }
 
     pub(super) fn body(&mut self, timeout: Duration) -> Vec<u8> {

@@ -3,13 +3,13 @@
 
 mod json;
 
-use std::collections::BTreeSet;
+use std::collections::BTreeMap;
 use std::sync::Mutex;
 use std::time::{Duration, Instant};
 
 use meridian_admin::http::{AdminConnection, HttpEndpoint};
 use meridian_model::api::{CallRequest, CallResponse, Code, Error};
-use meridian_model::{Cluster, Credentials, Region};
+use meridian_model::{Cluster, Credentials, Stamp};
 use tokio::sync::Semaphore;
 
 pub(super) use self::json::{JsonCall, widen_selections};
@@ -25,20 +25,23 @@ pub(super) struct HttpCaller {
     credentials: Option<Credentials>,
     places: Semaphore,
     idle: Mutex<Vec<AdminConnection>>,
-    /// The sequences of the requests that may have taken effect. A later refusal does not settle one.
-    in_doubt: Mutex<BTreeSet<u64>>,
+    /// That of the latest answer.
+    stamp: Mutex<Stamp>,
+    /// The stamps of the requests that may have taken effect, by sequence. A later refusal does not settle one.
+    in_doubt: Mutex<BTreeMap<u64, Stamp>>,
 }
 
 impl HttpCaller {
-    /// Callers take their region's gateways in turn, by their `number`.
-    pub(super) fn new(cluster: &Cluster, region: Region, is_dispatcher: bool, number: u32) -> Self {
-        let gateways = cluster.gateways_for(region, is_dispatcher);
+    /// Callers take the gateways of their first stamp's region in turn, by their `number`.
+    pub(super) fn new(cluster: &Cluster, stamp: Stamp, is_dispatcher: bool, number: u32) -> Self {
+        let gateways = cluster.gateways_for(stamp.region, is_dispatcher);
         let host = cluster.host(gateways[number as usize % gateways.len()]);
         Self {
             address: cluster.nodes()[host.expect("a gateway has a node")].api.clone(),
             credentials: cluster.credentials().cloned(),
             places: Semaphore::new(CONNECTIONS),
             idle: Mutex::default(),
+            stamp: stamp.into(),
             in_doubt: Mutex::default(),
         }
     }
@@ -50,6 +53,10 @@ impl HttpCaller {
         mut call: JsonCall,
     ) -> Result<CallResponse, Error> {
         let deadline = Instant::now() + request.timeout;
+        let sequence = request.call.idempotency_key().map(|key| key.id.sequence);
+        let first_stamp = sequence.and_then(|it| lock(&self.in_doubt).remove(&it));
+        let stamp = first_stamp.unwrap_or(*lock(&self.stamp));
+        call.set_stamp(stamp);
         let answer = loop {
             let answer = self.send_once(&mut call, deadline).await;
             let refusal = answer.as_ref().err().filter(|error| error.code.is_refusal());
@@ -58,17 +65,17 @@ impl HttpCaller {
                 _ => break answer,
             }
         };
-        let Some(key) = request.call.idempotency_key() else { return answer };
-        let mut in_doubt = lock(&self.in_doubt);
-        let was_in_doubt = in_doubt.remove(&key.id.sequence);
-        match answer {
-            Err(error)
-                if error.code == Code::Unknown || (was_in_doubt && error.code.is_refusal()) =>
-            {
-                in_doubt.insert(key.id.sequence);
+        if let Ok(CallResponse { stamp: Some(newer), .. }) = answer {
+            *lock(&self.stamp) = newer;
+        }
+        let may_have_run =
+            |code: Code| code == Code::Unknown || (first_stamp.is_some() && code.is_refusal());
+        match (answer, sequence) {
+            (Err(error), Some(sequence)) if may_have_run(error.code) => {
+                lock(&self.in_doubt).insert(sequence, stamp);
                 Err(Error::new(Code::Unknown, error.message))
             }
-            answer => answer,
+            (answer, _) => answer,
         }
     }
 
