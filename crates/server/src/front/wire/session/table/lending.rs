@@ -4,6 +4,10 @@
 //! that its node has cores for. It serves them all in its own turn until the balancer finds its
 //! thread nearly full, and then lends them one by one. A lent table's calls go through the gateway's
 //! inbox, and their answers through the table's mailbox.
+//!
+//! The helpers can read faster than the gateway works. So they read only a turn's worth ahead of it, and any
+//! excess waits unread, where tenants take turns and where its wait sets the shedding level. Otherwise the
+//! gateway's turns would grow to hundreds of milliseconds, and every call takes several.
 
 use std::io;
 use std::sync::Arc;
@@ -19,6 +23,9 @@ use crate::front::bridge::responder::Responder;
 use crate::front::bridge::{Service, Submit};
 use crate::front::wire::errors::CallResult;
 use crate::front::wire::session::upgrade::NewSession;
+
+/// The most calls that the tables together read ahead. That is some tens of milliseconds of the gateway's work.
+const CALLS_PER_TURN: usize = 1_024;
 
 pub(crate) struct SessionTables {
     tables: Vec<(Arc<Mailbox>, Whereabouts)>,
@@ -73,9 +80,12 @@ impl SessionTables {
         }
     }
 
-    /// Reads the requests that have arrived, and gives their calls and pings to `submit`.
+    /// Reads the requests that have arrived, and gives their calls and pings to `submit`. Call it in every
+    /// turn, after taking the jobs of the tables that are lent.
     pub(crate) fn receive(&mut self, submit: Submit<'_>) {
-        for (_, whereabouts) in &mut self.tables {
+        let credit = CALLS_PER_TURN.div_ceil(self.tables.len());
+        for (mailbox, whereabouts) in &mut self.tables {
+            mailbox.renew_credit(credit);
             if let Whereabouts::Lent { task, keep: None } = whereabouts
                 && let Some(Ok(table)) = task.try_join_next()
             {
@@ -144,8 +154,12 @@ impl SessionTable {
         service: Arc<dyn Service>,
         mut recalled: oneshot::Receiver<()>,
     ) -> Box<Self> {
+        let mailbox = Arc::clone(&self.mailbox);
         loop {
-            self.receive(&mut |job| service.submit(job));
+            self.receive(&mut |job| {
+                mailbox.spend_credit();
+                service.submit(job);
+            });
             self.send();
             let is_behind = self.is_behind();
             tokio::select! {

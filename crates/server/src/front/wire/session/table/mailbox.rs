@@ -29,6 +29,10 @@ pub(super) struct Mailbox(Mutex<MailboxState>);
 struct MailboxState {
     deliveries: Vec<(RowId, Delivery)>,
     arrivals: Vec<NewSession>,
+    /// The jobs that the table may yet pass on before the gateway's next turn. `None` is any number.
+    credit: Option<usize>,
+    /// It had run out, and has been renewed since the table last took its mail.
+    has_new_credit: bool,
     /// Set only between the table's turns.
     waker: Option<Waker>,
 }
@@ -46,18 +50,34 @@ impl Mailbox {
         waker.into_iter().for_each(Waker::wake);
     }
 
+    /// The gateway has taken all that the table has passed on, and will take this much more in its next turn.
+    pub(super) fn renew_credit(&self, jobs: usize) {
+        if lock(&self.0).credit.replace(jobs) == Some(0) {
+            self.add(|state| state.has_new_credit = true);
+        }
+    }
+
+    /// Call it before the job is passed on, so that a turn is sure to follow.
+    pub(super) fn spend_credit(&self) {
+        lock(&self.0).credit.iter_mut().for_each(|jobs| *jobs = jobs.saturating_sub(1));
+    }
+
+    pub(super) fn has_credit(&self) -> bool {
+        lock(&self.0).credit != Some(0)
+    }
+
     /// Swaps the deliveries with an empty list, so that neither side allocates. Returns the
     /// sessions that have arrived.
     pub(super) fn take(&self, empty: &mut Vec<(RowId, Delivery)>) -> Vec<NewSession> {
         let mut state = lock(&self.0);
-        state.waker = None;
+        (state.waker, state.has_new_credit) = (None, false);
         std::mem::swap(&mut state.deliveries, empty);
         std::mem::take(&mut state.arrivals)
     }
 
     pub(super) fn poll_filled(&self, context: &Context<'_>) -> Poll<()> {
         let mut state = lock(&self.0);
-        if !state.deliveries.is_empty() || !state.arrivals.is_empty() {
+        if !state.deliveries.is_empty() || !state.arrivals.is_empty() || state.has_new_credit {
             return Poll::Ready(());
         }
         state.waker = Some(context.waker().clone());

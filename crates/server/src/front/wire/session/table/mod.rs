@@ -104,7 +104,12 @@ impl SessionTable {
 
     /// Whether the last turn has left work over.
     fn is_behind(&self) -> bool {
-        self.turns.iter().any(|turns| !turns.is_empty())
+        self.may_serve(Direction::Receiving) || self.may_serve(Direction::Sending)
+    }
+
+    fn may_serve(&self, direction: Direction) -> bool {
+        !self.turns[direction as usize].is_empty()
+            && (direction == Direction::Sending || self.mailbox.has_credit())
     }
 
     /// Waits for a socket to be ready, or for something from another thread.
@@ -150,10 +155,10 @@ impl SessionTable {
 
     /// Gives rows their turns in one direction, for one time slice at most.
     fn serve(&mut self, direction: Direction, submit: Submit<'_>) {
-        let Self { rows, turns, input, output, .. } = self;
         let began = Instant::now();
         let mut now = began;
-        while now < began + TIME_SLICE && !turns[direction as usize].is_empty() {
+        while now < began + TIME_SLICE && self.may_serve(direction) {
+            let Self { rows, turns, input, output, .. } = self;
             let mut served = 0;
             turns[direction as usize].serve_next(|id| {
                 served = id;

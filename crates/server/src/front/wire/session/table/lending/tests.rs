@@ -41,21 +41,61 @@ async fn client(address: std::net::SocketAddr) {
     assert_eq!(tags, (1..=CALLS).collect());
 }
 
+type Inbox = mpsc::UnboundedReceiver<(thread::ThreadId, GatewayJob)>;
+
+/// So many tables, the jobs of those that are lent, the sessions that arrive, and where they do.
+async fn listen(
+    tables: usize,
+) -> (SessionTables, Inbox, mpsc::UnboundedReceiver<NewSession>, std::net::SocketAddr) {
+    let (submit, inbox) = mpsc::unbounded_channel();
+    let service = Arc::new(move |job| drop(submit.send((thread::current().id(), job))));
+    let tables = SessionTables::new(tables, service.clone()).unwrap();
+    let (hand_over, arrivals) = mpsc::unbounded_channel();
+    let cluster = Cluster::new(ClusterFile::example(ClusterId(1), &["east"], 1, 1)).unwrap();
+    let front = FrontEnd::new(cluster.into(), service, move |it| drop(hand_over.send(it)), 1 << 30);
+    let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+    let address = listener.local_addr().unwrap();
+    tokio::spawn(serve(listener, routes(front), Authenticator::plain(""), 100));
+    (tables, inbox, arrivals, address)
+}
+
+#[tokio::test]
+async fn a_lent_table_reads_only_one_turn_ahead_of_a_gateway_that_is_slow() {
+    const SESSIONS: usize = 64;
+    const EACH: usize = 100;
+    let (mut tables, mut inbox, mut arrivals, address) = listen(1).await;
+    let (timeout, mut calls, mut sockets) = (limits::TIMEOUT, Vec::new(), Vec::new());
+    let request = CallRequest { call: Call::Stamp, bookmark: None, timeout };
+    (1..=EACH)
+        .for_each(|tag| frames::put_request(tag as u64, &request, timeout, &mut calls).unwrap());
+    for _ in 0..SESSIONS {
+        let mut socket = TcpStream::connect(address).await.unwrap();
+        meridian_harness::upgrade(&mut socket, "").await;
+        socket.write_all(&calls).await.unwrap();
+        tables.add(arrivals.recv().await.unwrap());
+        sockets.push(socket);
+    }
+    tables.lend(1, |_| Handle::current());
+    let mut jobs = Vec::new();
+    while jobs.len() < SESSIONS * EACH {
+        tables.receive(&mut |_| unreachable!("the table is lent"));
+        inbox.recv_many(&mut jobs, 1).await;
+        for _ in 0..100 {
+            tokio::task::yield_now().await;
+        }
+        let waiting = inbox.len();
+        assert!(waiting < CALLS_PER_TURN + EACH, "{waiting} calls wait for one turn");
+        jobs.extend(std::iter::from_fn(|| inbox.try_recv().ok()));
+    }
+}
+
 #[tokio::test]
 async fn every_call_is_answered_once_while_its_table_is_lent_and_called_back() {
     let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build().unwrap();
     let helper = runtime.handle().clone();
     thread::spawn(move || runtime.block_on(std::future::pending::<()>()));
 
-    let (submit, mut inbox) = mpsc::unbounded_channel();
-    let service = Arc::new(move |job| drop(submit.send((thread::current().id(), job))));
-    let mut tables = SessionTables::new(2, service.clone()).unwrap();
-    let (hand_over, mut arrivals) = mpsc::unbounded_channel();
-    let cluster = Cluster::new(ClusterFile::example(ClusterId(1), &["east"], 1, 1)).unwrap();
-    let front = FrontEnd::new(cluster.into(), service, move |it| drop(hand_over.send(it)), 1 << 30);
-    let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
-    let address = listener.local_addr().unwrap();
-    tokio::spawn(serve(listener, routes(front), Authenticator::plain(""), 100));
+    let (mut tables, mut inbox, mut arrivals, address) = listen(2).await;
 
     // Each call is answered in the turn after the one that read it.
     let (mut jobs, mut readers, mut answered) = (Vec::new(), HashSet::new(), 0);
