@@ -13,8 +13,10 @@ use crate::gateway::stores::{QueryTarget, ShardParts, first_budget};
 /// About what a write weighs in the conflict window, and in a batch, besides its own bytes.
 const WINDOW_OVERHEAD: usize = 176;
 const BATCH_OVERHEAD: usize = 32;
-/// This much of a plain write does not count as in flight, so ordinary ones go by rates alone.
+/// This much of a plain write does not count as in flight.
 const USUAL_BYTES: usize = 256;
+/// Nor does any of a write of up to this size. Ordinary ones go by rates and by the shedding level alone.
+const ORDINARY_BYTES: usize = 1 << 10;
 
 /// What a write or a transaction gives the log and the stores to do.
 #[derive(Clone, Copy, Debug, Default)]
@@ -114,8 +116,8 @@ impl ChangeWork {
     fn add_place_in_flight(&self, claim: &mut Claim) {
         let bytes = match claim.class() {
             Class::Transaction => USUAL_BYTES / 2 + self.cost / 4,
-            Class::Read => 0,
-            Class::Write => self.bytes.saturating_sub(USUAL_BYTES),
+            Class::Write if self.bytes > ORDINARY_BYTES => self.bytes - USUAL_BYTES,
+            Class::Read | Class::Write => 0,
             Class::Bulk => self.cost,
         };
         let size = cost::change_class(self.cost).map(|size| size as u8);
