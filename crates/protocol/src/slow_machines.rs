@@ -13,6 +13,8 @@ pub struct SlowMachineReport {
     pub nodes: Vec<u32>,
     /// The receiver is a gateway on one of those, and the other gateways have room for its clients.
     pub may_send_clients_away: bool,
+    /// The receiver is a gateway that is nearly full, and the others have more room.
+    pub is_crowded: bool,
 }
 
 /// What a gateway tells each hub at every heartbeat.
@@ -22,6 +24,6 @@ pub struct GatewayPing {
     pub echo: Option<Instant>,
     /// The thousandths of the last heartbeat in which its thread ran.
     pub running: u16,
-    /// And those in which it ran or waited for a core.
+    /// And those in which it ran or waited for a core. It is all of them if calls were queueing.
     pub busy: u16,
 }

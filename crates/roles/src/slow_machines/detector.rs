@@ -28,6 +28,9 @@ const NAMED_FOR: Duration = Duration::from_secs(10);
 const MACHINES_PER_OUTLIER: usize = 8;
 /// The other gateways may become this busy, in thousandths, by taking a slow one's clients.
 const BUSIEST: f64 = 900.0;
+/// A gateway is crowded if it is this busy, and the others are on average less so by this many thousandths.
+const CROWDED: f64 = 800.0;
+const CROWDED_MARGIN: f64 = 100.0;
 /// A gateway that runs this many times as much as the others, plus these thousandths, is late because of its
 /// clients. They would do the same to any other.
 const OWN_LOAD_FACTOR: f64 = 1.5;
@@ -43,6 +46,7 @@ struct RoleRecord {
     running: f64,
     busy: f64,
     may_send_clients_away: bool,
+    is_crowded: bool,
 }
 
 #[derive(Debug, Default)]
@@ -85,7 +89,7 @@ impl OutlierDetector {
         self.name_outliers(now, round_trips);
         self.find_room_for_clients(cluster);
         let nodes = Vec::from_iter(self.named.keys().map(|node| *node as u32));
-        for (&peer, &RoleRecord { may_send_clients_away, .. }) in &self.roles {
+        for (&peer, &RoleRecord { may_send_clients_away, is_crowded, .. }) in &self.roles {
             let is_told = match peer {
                 Peer::Gateway { .. } => true,
                 Peer::Stripe { .. } => !nodes.is_empty(),
@@ -93,7 +97,8 @@ impl OutlierDetector {
             };
             if is_told {
                 let nodes = nodes.clone();
-                let report = SlowMachineReport { sent: now, nodes, may_send_clients_away };
+                let report =
+                    SlowMachineReport { sent: now, nodes, may_send_clients_away, is_crowded };
                 effects.send(peer, Message::SlowMachines(report));
             }
         }
@@ -135,19 +140,29 @@ impl OutlierDetector {
         }
     }
 
-    /// Decides which slow gateways may send their clients away. Clients move only among the gateways of
-    /// one kind, express or ordinary.
+    /// Decides which slow gateways may send their clients away, and which gateways are crowded. Clients move
+    /// only among the gateways of one kind, express or ordinary.
     fn find_room_for_clients(&mut self, cluster: &Cluster) {
         let is_named = |peer| cluster.host(peer).is_some_and(|it| self.named.contains_key(&it));
         for is_express in [false, true] {
-            let gateways = self.roles.iter_mut().filter(|(peer, _)| {
+            let mut gateways = Vec::from_iter(self.roles.iter_mut().filter(|(peer, _)| {
                 matches!(peer, Peer::Gateway { .. }) && cluster.is_express(**peer) == is_express
-            });
-            let (slow, mut others): (Vec<_>, Vec<_>) = gateways.partition(|it| is_named(*it.0));
-            others.iter_mut().for_each(|(_, gateway)| gateway.may_send_clients_away = false);
-            let Some(region) = slow.first().map(|(peer, _)| peer.region()) else { continue };
+            }));
+            let Some(region) = gateways.first().map(|(peer, _)| peer.region()) else { continue };
             let listed = cluster.listed_gateways(region);
-            others.retain(|(peer, _)| listed.contains(peer));
+            let has_room = |peer: &Peer| listed.contains(peer) && !is_named(*peer);
+            let takers = || gateways.iter().filter(|(peer, _)| has_room(peer)).map(|it| it.1.busy);
+            let (total, takers) = (takers().sum::<f64>(), takers().count() as f64);
+            for (peer, gateway) in &mut gateways {
+                let own = f64::from(u8::from(has_room(peer)));
+                let elsewhere = (total - own * gateway.busy) / (takers - own);
+                gateway.is_crowded =
+                    takers > own && gateway.busy >= CROWDED.max(elsewhere + CROWDED_MARGIN);
+                gateway.may_send_clients_away &= is_named(**peer);
+            }
+            let (slow, mut others): (Vec<_>, Vec<_>) =
+                gateways.into_iter().partition(|it| is_named(*it.0));
+            others.retain(|(peer, _)| has_room(peer));
 
             let (count, are_most) = (others.len() as f64, others.len() >= slow.len());
             let usual_running = others.iter().map(|(_, it)| it.running).sum::<f64>() / count;

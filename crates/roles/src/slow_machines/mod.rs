@@ -30,6 +30,7 @@ pub(crate) struct SlowMachines {
     reports: BTreeMap<Lane, (Instant, SlowMachineReport)>,
     nodes: BTreeSet<u32>,
     may_send_clients_away: bool,
+    is_crowded: bool,
 }
 
 impl SlowMachines {
@@ -47,6 +48,7 @@ impl SlowMachines {
         self.nodes = named.filter(|node| is_majority(votes(node))).collect();
         self.may_send_clients_away =
             is_majority(reports().filter(|it| it.may_send_clients_away).count());
+        self.is_crowded = is_majority(reports().filter(|it| it.is_crowded).count());
     }
 
     pub(crate) fn nodes(&self) -> impl Iterator<Item = usize> {
@@ -60,6 +62,10 @@ impl SlowMachines {
 
     pub(crate) fn may_send_clients_away(&self) -> bool {
         self.may_send_clients_away
+    }
+
+    pub(crate) fn is_crowded(&self) -> bool {
+        self.is_crowded
     }
 
     /// See [`meridian_protocol::GatewayPing::echo`].

@@ -10,7 +10,12 @@ use super::harness::*;
 fn refused(may_send_clients_away: bool, connection: fn(u64) -> u64) -> Vec<u64> {
     let (mut gateway, mut refused) = (TestGateway::new(cluster(3, 1, 1)), Vec::new());
     for call in 0..100 {
-        let report = SlowMachineReport { sent: gateway.now, nodes: vec![0], may_send_clients_away };
+        let report = SlowMachineReport {
+            sent: gateway.now,
+            nodes: vec![0],
+            may_send_clients_away,
+            is_crowded: false,
+        };
         gateway.hear(HUB, Message::SlowMachines(report));
         gateway.hear_hub(progress(1, 1), metadata(Some(1)));
         gateway.tick();

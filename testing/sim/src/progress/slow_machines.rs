@@ -62,8 +62,13 @@ struct Clients {
 }
 
 impl Clients {
-    async fn run(self, connection: u64) {
-        let (mut gateway, mut rng) = (connection as usize / 2, self.sim.rng());
+    fn new(sim: &Sim) -> Self {
+        let (is_on, load) = (Rc::new(Cell::new(true)), SteadyLoad::new(sim));
+        Self { sim: sim.clone(), load, is_on, waits: Rc::default(), refusals: Rc::default() }
+    }
+
+    async fn run(self, connection: u64, mut gateway: usize) {
+        let mut rng = self.sim.rng();
         while self.is_on.get() {
             self.sim.sleep(rng.micros(0..=40_000)).await;
             let (began, serial, kind) = (self.sim.now(), self.load.next(), connection as usize % 2);
@@ -86,7 +91,8 @@ impl Clients {
         let gateways = self.sim.plan.cluster.gateways(EAST);
         loop {
             let request = CallRequest { call: call.clone(), bookmark: None, timeout: TIMEOUT };
-            let from = CallerId { connection: Some(connection), ..CallerId::default() };
+            let from =
+                CallerId { connection: Some(connection), is_library: true, ..CallerId::default() };
             let context = CallContext { from, ..CallContext::default() };
             match self.sim.call(gateways[*gateway % gateways.len()], request, context).await.1 {
                 Ok(response) => return response.reply,
@@ -129,10 +135,9 @@ struct Outcome {
 
 /// Has one of east's nodes stall under load. It must be named, and forgiven once it has recovered.
 async fn slow_down(sim: &Sim, node: NodeIndex, (stopped, running): Stalls) -> Outcome {
-    let (is_on, load) = (Rc::new(Cell::new(true)), SteadyLoad::new(sim));
-    let clients =
-        Clients { sim: sim.clone(), load, is_on, waits: Rc::default(), refusals: Rc::default() };
-    let tasks = Vec::from_iter((0..CLIENTS).map(|it| sim.spawn(clients.clone().run(it))));
+    let clients = Clients::new(sim);
+    let start = |nth| sim.spawn(clients.clone().run(nth, nth as usize / 2));
+    let tasks = Vec::from_iter((0..CLIENTS).map(start));
     let usual = clients.p99s().await;
 
     let (nemesis, staller, end) = (Nemesis::new(sim), sim.clone(), sim.now() + GRACE + MEASURED);
@@ -182,6 +187,39 @@ fn writes_and_transactions_go_round_any_starved_hub() {
 #[test]
 fn a_regions_only_gateway_refuses_nobody_however_slow_it_is() {
     tell(1, plan(1), async |sim| assert_eq!(slow_down(sim, 0, STALLING).await.refusals, 0));
+}
+
+/// So many clients begin at each of east's gateways, whose cores can each take about sixty. Returns the p99s of
+/// the first seconds and of some later ones, and how many calls were refused before those and in all.
+async fn crowd(sim: &Sim, at_each: [usize; 3]) -> ([[Duration; 2]; 2], [u64; 2]) {
+    for gateway in sim.plan.cluster.gateways(EAST) {
+        let prices = Prices { per_call: Duration::from_micros(1_000), ..Prices::default() };
+        sim.world().add_core(vec![gateway], prices);
+    }
+    let clients = Clients::new(sim);
+    let firsts = (0..).zip(at_each).flat_map(|(gateway, count)| vec![gateway; count]);
+    let start = |(nth, gateway)| sim.spawn(clients.clone().run(nth, gateway));
+    let tasks = Vec::from_iter((0..).zip(firsts).map(start));
+    let first = clients.p99s().await;
+    sim.sleep(2 * GRACE).await;
+    let (moves, later) = (clients.refusals.get(), clients.p99s().await);
+    clients.is_on.set(false);
+    sim.join(&tasks).await;
+    ([first, later], [moves, clients.refusals.get()])
+}
+
+#[test]
+fn a_crowded_gateway_hands_clients_to_idle_ones_and_then_keeps_the_rest() {
+    tell(1, plan(3), async |sim| {
+        let ([first, later], [moves, in_all]) = crowd(sim, [96, 0, 0]).await;
+        assert!(later[1] < first[1] * 2 / 3, "transactions took {first:?}, and then {later:?}");
+        assert!(moves > 30 && in_all == moves, "{moves} moved, and {in_all} by the end");
+    });
+}
+
+#[test]
+fn nobody_moves_when_all_gateways_are_crowded() {
+    tell(1, plan(3), async |sim| assert_eq!(crowd(sim, [72; 3]).await.1, [0; 2]));
 }
 
 #[test]

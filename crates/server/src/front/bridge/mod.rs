@@ -245,7 +245,7 @@ impl FrontEnd {
             Err(refusal) => return self.refuse(&request.call, refusal, caller),
         };
         let mut responder = Responder::new(&request.call, caller, self.token.clone(), Some(charge));
-        responder.stage = stage;
+        (responder.stage, responder.has_draw) = (stage, ticket.draw.is_some());
         match request {
             CallRequest { call: Call::Writes { writes, ack }, bookmark, timeout } => {
                 self.submit_each(writes, (ack, bookmark, timeout), responder, submit);

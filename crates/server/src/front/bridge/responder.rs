@@ -31,6 +31,7 @@ pub struct Responder {
     has_effect: bool,
     /// Where in a transaction the call is.
     pub stage: Stage,
+    pub(super) has_draw: bool,
     token: Option<Arc<VerifiedToken>>,
     /// `None` for one of many writes, whose whole call is charged instead.
     _charge: Option<MemoryCharge>,
@@ -79,6 +80,7 @@ impl Responder {
             caller: Some(caller),
             has_effect: has_effect(call),
             stage: Stage::Unmarked,
+            has_draw: false,
             token,
             _charge,
         }
@@ -131,6 +133,15 @@ impl Responder {
             ResponseTarget::Unary(.., idle) => Some(Arc::as_ptr(idle.as_ref()?).addr() as u64),
             ResponseTarget::OneOfMany(writes, _) => writes.responder().connection(),
             _ => self.session(),
+        }
+    }
+
+    /// Whether a client library made the call. Outside a session, that shows only while the gateway is busy.
+    pub(crate) fn is_from_library(&self) -> bool {
+        match &self.caller {
+            Some(ResponseTarget::Session { .. }) => true,
+            Some(ResponseTarget::OneOfMany(writes, _)) => writes.responder().is_from_library(),
+            Some(ResponseTarget::Unary(..)) | None => self.has_draw,
         }
     }
 
