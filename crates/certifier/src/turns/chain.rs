@@ -22,7 +22,7 @@ use std::collections::VecDeque;
 use std::time::Duration;
 
 use meridian_model::api::PendingValue;
-use meridian_model::{Changes, Decline, Field, Instant, Outcome, Position, Value};
+use meridian_model::{Changes, Decline, Field, Instant, Outcome, Position};
 use meridian_protocol::CorrelationId;
 use meridian_protocol::flat::{FlatTransaction, FlatWrite};
 use meridian_protocol::records::ReplyTo;
@@ -31,7 +31,7 @@ use meridian_protocol::turns::{
 };
 
 use super::early_links::{EarlyLinks, HeldLink, MOST_EARLY, PATIENCE};
-use super::values::{ValueHash, Values};
+use super::values::{Hashed, ValueHash, Values};
 use super::wait_queue::{GRACE, MAX_QUEUED, WaitQueue};
 use super::{Submitted, TurnSignals};
 
@@ -57,15 +57,7 @@ struct WaitingReader {
     caller: Caller,
     since: Instant,
     until: Instant,
-    line: Option<Line>,
-}
-
-/// A reader who has announced its values, and the early links that are to follow it.
-#[derive(Debug)]
-struct Line {
-    announced: ValueHash,
-    /// What the last of them has announced.
-    end: (ValueHash, Values),
+    announced: Option<Hashed>,
 }
 
 /// What chains have to send.
@@ -124,14 +116,11 @@ impl Chain {
         (caller, timeout): (Caller, Duration),
         announced: &[PendingValue],
     ) -> bool {
-        let own = announced.iter().filter(|(it, _)| it.entity == field.entity);
-        let own = own.map(|(it, value)| (&*it.attribute, value.as_ref().map(Value::as_ref)));
-        let announced = Values::default().with(field, own);
-        let line =
-            announced.hash(field).map(|hash| Line { announced: hash, end: (hash, announced) });
+        let announced = Values::of(field, announced).hashed(field);
+        announced.as_ref().inspect(|it| self.early.on_announced(it.hash));
         let has_room = self.readers.len() < MAX_QUEUED;
         let until = now + timeout.min(LONGEST_READ_WAIT);
-        let reader = WaitingReader { caller, since: now, until, line };
+        let reader = WaitingReader { caller, since: now, until, announced };
         self.readers.extend(has_room.then_some(reader));
         self.last_joined = now;
         has_room
@@ -172,9 +161,10 @@ impl Chain {
             let mut transaction = FlatTransaction::default();
             let read = submitted.proposal.command.read(&mut transaction);
             let assumed = read.map(|_| Values::assumed_by(field, &transaction)).unwrap_or_default();
-            (assumed.hash(field), assumed.after(field, &transaction).hash(field))
+            (assumed.hash(field), assumed.after(field, &transaction).hashed(field))
         };
-        assumes.inspect(|assumes| self.early.on_link(*assumes, leaves));
+        let left = leaves.as_ref().map(|it| it.hash);
+        assumes.inspect(|assumes| self.early.on_link(*assumes, left));
         let is_next = self.may_go_on(now, queue) && assumes == self.tip().hash(field);
         let is_early = |value: &ValueHash| {
             !is_next
@@ -192,7 +182,7 @@ impl Chain {
             }
             _ => Some(submitted),
         };
-        ready.into_iter().for_each(|it| self.submit(now, (field, queue), it, outbox));
+        ready.into_iter().for_each(|it| self.submit(now, (field, queue), (it, left), outbox));
     }
 
     /// Sends a transaction to the sequencer, with its claim completed if it is a link or a bid.
@@ -200,10 +190,10 @@ impl Chain {
         &mut self,
         now: Instant,
         (field, queue): (&Field, &mut WaitQueue),
-        mut submitted: Submitted,
+        (mut submitted, leaves): (Submitted, Option<ValueHash>),
         outbox: &mut Outbox,
     ) {
-        let proposal = &mut *submitted.proposal;
+        let (proposal, links) = (&mut *submitted.proposal, self.new_links);
         if let ReplyTo { gateway, correlation_id, turn_claim: Some(claim) } = &mut proposal.caller {
             let mut transaction = FlatTransaction::default();
             if proposal.command.read(&mut transaction).is_ok() {
@@ -211,6 +201,7 @@ impl Chain {
                 self.extend(now, (field, queue), link, &mut claim.turn);
             }
         }
+        leaves.filter(|_| self.new_links == links).inspect(|it| self.early.await_return(now, *it));
         outbox.proposals.push(submitted);
     }
 
@@ -250,10 +241,10 @@ impl Chain {
             let has_more = may_go_on && !self.readers.is_empty();
             // Those who can go side by side take no longer in the next turn, so they do not prolong this one.
             let can_wait =
-                self.early.may_hand_on() && self.readers.iter().all(|it| it.line.is_some());
+                self.early.may_hand_on() && self.readers.iter().all(|it| it.announced.is_some());
             let has_time =
                 (now - began < VISIT && !can_wait) || !queue.is_wanted_after(now, Some(turn));
-            let mut next = announcements(&self.readers).take(1).chain(self.tip().hash(field));
+            let mut next = announcements(&self.readers).chain(self.tip().hash(field));
             if (has_more && has_time) || (may_go_on && next.any(|it| self.early.follow(it))) {
                 *turn_use = TurnUse::Continues(turn);
             } else {
@@ -276,27 +267,28 @@ impl Chain {
             let Some(link) = self.early.release(now, tip, announcements(&self.readers)) else {
                 return;
             };
-            self.submit(now, (field, queue), link, outbox);
+            let leaves = link.leaves.map(|it| it.hash).filter(|_| now < link.until);
+            self.submit(now, (field, queue), (link.submitted, leaves), outbox);
         }
     }
 
     /// Joins the lines of the readers who have announced their values. The head of each that goes behind
     /// another is given the values at that one's end, and stops waiting.
     fn join_lines(&mut self, now: Instant, field: &Field, signals: &mut TurnSignals) {
-        let Some(first) = self.readers.iter().position(|it| it.line.is_some()) else { return };
+        let Some(first) = self.readers.iter().position(|it| it.announced.is_some()) else { return };
         while self.early.may_hand_on()
             && let Some(next) =
-                (first + 1..self.readers.len()).find(|at| self.readers[*at].line.is_some())
+                (first + 1..self.readers.len()).find(|at| self.readers[*at].announced.is_some())
         {
             if self.readers[next].until + TIME_SLACK >= self.readers[first].until {
                 self.readers.swap(first, next);
             }
             let behind = self.readers.remove(next).expect("it was just found");
-            let lines = self.readers[first].line.as_mut().zip(behind.line);
-            let (ahead, Line { announced, end }) = lines.expect("both have lines");
-            let (assumes, values) = std::mem::replace(&mut ahead.end, end);
+            let heads = self.readers[first].announced.as_ref().zip(behind.announced);
+            let (ahead, announced) = heads.expect("both have announced their values");
+            let Hashed { hash, values } = self.early.end_of_line(ahead);
             signals.push((behind.caller.0, behind.caller.1, values.signal(field)));
-            self.early.expect(now, (assumes, announced), true);
+            self.early.expect(now, (*hash, announced), true);
         }
     }
 
@@ -323,10 +315,7 @@ impl Chain {
             && let Decline::Condition { index: 0, found } = reason
             && (is_link || is_bid)
         {
-            let found = found.iter().filter(|(it, _)| it.entity == field.entity && !values_omitted);
-            let found =
-                found.map(|(it, value)| (&*it.attribute, value.as_ref().map(Value::as_ref)));
-            self.committed = Values::default().with(field, found);
+            self.committed = Values::of(field, found.iter().filter(|_| !values_omitted));
         }
     }
 
@@ -370,9 +359,9 @@ impl Chain {
         };
         if let Some((reader, values)) = next {
             tell(reader.caller, values.signal(field));
-            let link = tip.zip(reader.line.map(|it| it.announced)).filter(|_| may_go_on);
-            link.inspect(|link| self.early.expect(now, *link, false));
-            let is_followed = link.is_some_and(|(_, announced)| self.early.follow(announced));
+            let link = tip.zip(reader.announced).filter(|_| may_go_on);
+            let is_followed = link.as_ref().is_some_and(|(_, it)| self.early.follow(it.hash));
+            link.into_iter().for_each(|link| self.early.expect(now, link, false));
             self.awaited_until = Some(now + if is_followed { PATIENCE } else { GRACE });
         }
         self.lapses = self.lapses.saturating_add(has_lapsed.into());
@@ -397,5 +386,5 @@ impl Chain {
 }
 
 fn announcements(readers: &VecDeque<WaitingReader>) -> impl Iterator<Item = ValueHash> {
-    readers.iter().filter_map(|it| Some(it.line.as_ref()?.announced))
+    readers.iter().filter_map(|it| Some(it.announced.as_ref()?.hash))
 }

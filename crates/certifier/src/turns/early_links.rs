@@ -5,21 +5,24 @@
 //! turn. An *early* link is held here until the one before it has joined the sequencer's queue.
 //!
 //! **A link is only ever delayed,** as the network might delay it. If its predecessor does not come, or
-//! writes something else, it goes on to the log and is declined there.
+//! writes something else, it goes on to the log and is declined there. Those behind it wait on, since
+//! its caller will read again and announce the same value.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use meridian_model::Instant;
 
 use super::Submitted;
-use super::values::ValueHash;
+use super::values::{Hashed, ValueHash};
 
 /// How many callers of one chain may have been given announced values at once.
 pub(super) const MOST_EARLY: usize = 256;
 /// How long the link of a caller who has announced its value is waited for. It is less than the shortest
 /// timeout of a turn, so that the chain can still go on without it.
 pub(super) const PATIENCE: Duration = Duration::from_millis(200);
+/// How long the caller of a link that will be declined is expected to take to read again.
+const RETURN: Duration = Duration::from_millis(500);
 /// After an announcement has proved false, none is handed on until this many have proved true. So callers
 /// whose new value depends on the old one, as a counter's does, go one at a time. A caller who sends nothing
 /// may only be slow, and adds one to the proofs that are needed.
@@ -29,7 +32,7 @@ const PROOFS: u8 = 4;
 #[derive(Debug)]
 struct Expected {
     assumes: ValueHash,
-    announced: ValueHash,
+    announced: Hashed,
     is_early: bool,
     until: Instant,
 }
@@ -37,7 +40,7 @@ struct Expected {
 #[derive(Debug)]
 pub(super) struct HeldLink {
     pub assumes: ValueHash,
-    pub leaves: Option<ValueHash>,
+    pub leaves: Option<Hashed>,
     pub until: Instant,
     pub submitted: Submitted,
 }
@@ -46,6 +49,8 @@ pub(super) struct HeldLink {
 pub(super) struct EarlyLinks {
     expected: Vec<Expected>,
     held: Vec<HeldLink>,
+    /// What the links that are being declined were to leave, and until when their callers are waited for.
+    returning: Vec<(ValueHash, Instant)>,
     proofs_needed: u8,
 }
 
@@ -62,7 +67,7 @@ impl EarlyLinks {
     pub(super) fn expect(
         &mut self,
         now: Instant,
-        (assumes, announced): (ValueHash, ValueHash),
+        (assumes, announced): (ValueHash, Hashed),
         is_early: bool,
     ) {
         self.expected.push(Expected { assumes, announced, is_early, until: now + PATIENCE });
@@ -71,7 +76,7 @@ impl EarlyLinks {
     /// A link has come. Several callers may have been given what it assumes.
     pub(super) fn on_link(&mut self, assumes: ValueHash, leaves: Option<ValueHash>) {
         let given = (0..self.expected.len()).filter(|at| self.expected[*at].assumes == assumes);
-        let is_false = |at: &usize| Some(self.expected[*at].announced) != leaves;
+        let is_false = |at: &usize| Some(self.expected[*at].announced.hash) != leaves;
         if let Some(at) = given.min_by_key(is_false) {
             self.proofs_needed =
                 if is_false(&at) { PROOFS } else { self.proofs_needed.saturating_sub(1) };
@@ -81,8 +86,36 @@ impl EarlyLinks {
 
     /// What the links that have yet to join the sequencer's queue are to leave.
     pub(super) fn to_be_left(&self) -> impl Iterator<Item = ValueHash> {
-        let expected = self.expected.iter().map(|it| it.announced);
-        expected.chain(self.held.iter().filter_map(|it| it.leaves))
+        let expected = self.expected.iter().map(|it| it.announced.hash);
+        let held = self.held.iter().filter_map(|it| Some(it.leaves.as_ref()?.hash));
+        expected.chain(held).chain(self.returning.iter().map(|(value, _)| *value))
+    }
+
+    /// Each early link's assumption and what it is to leave, whether or not it has come.
+    fn links(&self) -> impl Iterator<Item = (ValueHash, Option<&Hashed>)> {
+        let expected = self.expected.iter().filter(|it| it.is_early);
+        let held = self.held.iter().map(|it| (it.assumes, it.leaves.as_ref()));
+        expected.map(|it| (it.assumes, Some(&it.announced))).chain(held)
+    }
+
+    /// What the line of links that follows its `head` is to leave.
+    pub(super) fn end_of_line<'a>(&'a self, head: &'a Hashed) -> &'a Hashed {
+        let (mut links, mut end) = (BTreeMap::from_iter(self.links()), head);
+        while let Some(Some(next)) = links.remove(&end.hash) {
+            end = next;
+        }
+        end
+    }
+
+    /// A link that was to leave this value is going to the log out of its place.
+    pub(super) fn await_return(&mut self, now: Instant, value: ValueHash) {
+        if self.follow(value) && self.returning.len() < MOST_EARLY {
+            self.returning.push((value, now + RETURN));
+        }
+    }
+
+    pub(super) fn on_announced(&mut self, value: ValueHash) {
+        self.returning.retain(|(it, _)| *it != value);
     }
 
     /// A gateway sends a proposal again if it has no verdict for long.
@@ -92,8 +125,7 @@ impl EarlyLinks {
 
     /// Whether an early link assumes this value, whether or not it has come.
     pub(super) fn follow(&self, value: ValueHash) -> bool {
-        let expected = self.expected.iter().filter(|it| it.is_early).map(|it| it.assumes);
-        expected.chain(self.held.iter().map(|it| it.assumes)).any(|it| it == value)
+        self.links().any(|(assumes, _)| assumes == value)
     }
 
     /// Gives the link back if there is no room for it.
@@ -108,6 +140,7 @@ impl EarlyLinks {
 
     /// Gives up on the callers who have taken too long.
     pub(super) fn expire(&mut self, now: Instant) {
+        self.returning.retain(|(_, until)| now < *until);
         if self.expected.extract_if(.., |it| now >= it.until).count() > 0 {
             self.proofs_needed = (self.proofs_needed + 1).min(PROOFS);
         }
@@ -119,18 +152,19 @@ impl EarlyLinks {
         now: Instant,
         tip: Option<ValueHash>,
         announced_by_readers: impl Iterator<Item = ValueHash>,
-    ) -> Option<Submitted> {
+    ) -> Option<HeldLink> {
         let hopeless = || {
             let coming = BTreeSet::from_iter(self.to_be_left().chain(announced_by_readers));
             self.held.iter().position(|it| now >= it.until || !coming.contains(&it.assumes))
         };
         self.held.first()?;
         let at = self.held.iter().position(|it| Some(it.assumes) == tip).or_else(hopeless)?;
-        Some(self.held.remove(at).submitted)
+        Some(self.held.remove(at))
     }
 
     pub(super) fn wake_at(&self) -> Instant {
-        let expected = self.expected.iter().map(|it| it.until);
+        let returning = self.returning.iter().map(|(_, until)| *until);
+        let expected = self.expected.iter().map(|it| it.until).chain(returning);
         expected.chain(self.held.iter().map(|it| it.until)).min().unwrap_or(Instant::NEVER)
     }
 }

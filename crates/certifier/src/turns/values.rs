@@ -2,6 +2,7 @@
 
 use std::collections::BTreeMap;
 
+use meridian_model::api::PendingValue;
 use meridian_model::{Field, Name, Value, ValueRef, codec, cost};
 use meridian_protocol::flat::{FlatCondition, FlatEdit, FlatTarget, FlatTest, FlatTransaction};
 use meridian_protocol::turns::{PENDING_COST, TurnSignal};
@@ -9,6 +10,13 @@ use meridian_protocol::turns::{PENDING_COST, TurnSignal};
 /// Of the hot attribute's value. It only orders links, so a collision costs no more than an attempt.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub(super) struct ValueHash(u64);
+
+/// Values among which the hot attribute's is known.
+#[derive(Clone, Debug)]
+pub(super) struct Hashed {
+    pub hash: ValueHash,
+    pub values: Values,
+}
 
 /// What some of the hot entity's attributes hold. It is empty if the hot attribute's value is not known.
 #[derive(Clone, Debug, Default)]
@@ -73,6 +81,17 @@ impl Values {
     /// `None` if the hot attribute's value is not known.
     pub(super) fn hash(&self, field: &Field) -> Option<ValueHash> {
         self.0.get(&field.attribute).map(|value| ValueHash(codec::fingerprint(value)))
+    }
+
+    pub(super) fn hashed(self, field: &Field) -> Option<Hashed> {
+        Some(Hashed { hash: self.hash(field)?, values: self })
+    }
+
+    /// Those of them that are of the hot entity.
+    pub(super) fn of<'a>(field: &Field, values: impl IntoIterator<Item = &'a PendingValue>) -> Self {
+        let own = values.into_iter().filter(|(it, _)| it.entity == field.entity);
+        let own = own.map(|(it, value)| (&*it.attribute, value.as_ref().map(Value::as_ref)));
+        Self::default().with(field, own)
     }
 
     pub(super) fn signal(&self, field: &Field) -> TurnSignal {

@@ -61,18 +61,21 @@ fn a_caller_with_little_time_left_joins_the_end_of_the_line() {
 }
 
 #[test]
-fn those_behind_a_caller_who_vanishes_are_soon_declined_and_those_ahead_of_it_commit() {
-    let mut regions = TurnsHarness::with_line(&[5, 8, 11, 14]);
+fn a_caller_who_vanishes_costs_only_its_successor_an_attempt() {
+    let mut regions = TurnsHarness::with_line(&[17, 5, 8, 11, 14]);
+    regions.moves(17, (5, 17));
     regions.moves(5, (8, 5));
     regions.moves(11, (14, 11));
     regions.wait(199);
     assert!(regions.logged.is_empty());
     regions.wait(1);
     assert_eq!(regions.logged, [5]);
+    regions.announce(5, LONG);
     regions.take_turn(3);
     regions.moves(14, (1, 14));
-    assert_eq!(regions.commits[regions.commits.len() - 3..], [3, 14, 11]);
-    assert!(!regions.commits.contains(&5));
+    assert_eq!(regions.signals, [(14, handed("slot/1")), (5, handed("slot/11"))]);
+    regions.moves(5, (11, 5));
+    assert_eq!(regions.commits[regions.commits.len() - 5..], [3, 14, 11, 5, 17]);
 }
 
 #[test]

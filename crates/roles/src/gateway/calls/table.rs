@@ -128,7 +128,7 @@ impl Calls {
         parts.admission.leave(&mut call.permit, result.is_ok());
         let hop = match result {
             Ok(Reply::Read { .. }) => Some(Hop::Read),
-            Ok(Reply::Transact(_)) => Some(Hop::Verdict),
+            Ok(Reply::Transact(_)) if !call.is_slow => Some(Hop::Verdict),
             _ => None,
         };
         let hop = hop.filter(|_| machine.phase() != Phase::Turn);

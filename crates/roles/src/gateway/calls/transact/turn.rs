@@ -59,6 +59,8 @@ impl Turn {
             *self = Self::Claiming(TurnClaim { wait_queue, turn: TurnUse::None, timeout_ms });
             // Anybody can call a value pending, and would then be a blind writer that no pause stops.
             *offer = cx.log.take_offer(wait_queue, transaction.positions().max());
+            // The leader may hold it until its turn, so its wait says nothing of the log.
+            cx.call.is_slow |= offer.is_some();
             return if offer.is_some() { None } else { await_pause(cx) };
         }
         let Some((wait_queue, read)) =
