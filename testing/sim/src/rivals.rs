@@ -54,7 +54,9 @@ pub enum Claim {
     Holder,
     /// The same, and accepts a pending value.
     HolderInChain,
-    /// The same, but passes the snapshot's value off as a pending one, and so asks for no turn.
+    /// The same, and announces the value that it will set.
+    HolderInLine,
+    /// The same as the first, but passes the snapshot's value off as a pending one, and so asks for no turn.
     HolderOutOfTurn,
     /// Reads the `holder`, and sets an attribute that is the caller's own.
     Onlooker,
@@ -156,12 +158,19 @@ async fn compete(
             }
         }
     };
-    let mut was_rejected = false;
+    let (mut was_rejected, mut commits_of_its_own) = (false, 0);
     while sim.now() < start + length {
         let entities = vec![(entity.clone(), attributes.clone())];
-        let is_pipelined = claim == Claim::HolderInChain && !was_rejected;
-        let read =
-            ask(Call::read(entities, At::Recent, is_pipelined.then_some(Rehearsal::None))).await;
+        let mut value = Some(name.as_str().into());
+        let pipelined = match claim {
+            Claim::HolderInChain => Some(Rehearsal::None),
+            Claim::HolderInLine => {
+                value = Some(format!("{name}/{commits_of_its_own}").into());
+                Some(Rehearsal::Done(vec![(Field::new(ENTITY, holder), value.clone())]))
+            }
+            _ => None,
+        };
+        let read = ask(Call::read(entities, At::Recent, pipelined.filter(|_| !was_rejected))).await;
         let Some((position, seen, mut pending)) = read.and_then(Reply::into_read) else { continue };
         if claim == Claim::HolderOutOfTurn {
             pending.push((Field::new(ENTITY, holder), seen[0].1.value(holder).cloned()));
@@ -170,6 +179,7 @@ async fn compete(
         let attribute = match claim {
             Claim::Holder
             | Claim::HolderInChain
+            | Claim::HolderInLine
             | Claim::HolderOutOfTurn
             | Claim::HolderOfWhole => holder.into(),
             Claim::Onlooker | Claim::OnlookerOfWhole | Claim::OwnAttribute => name.clone(),
@@ -179,12 +189,14 @@ async fn compete(
         let reads = vec![Read { entity: entity.clone(), attributes: attributes.clone(), position }];
         let target = if claim == Claim::OnlookerOfWhole { name.as_str() } else { ENTITY };
         let writes = vec![
-            set(WriteTarget::Key(target.into()), &attribute, Some(name.as_str().into())),
+            set(WriteTarget::Key(target.into()), &attribute, value),
             set_serial(format!("receipt/{sequence}").into(), sequence as i64),
         ];
         let id = IdempotencyKey::new(RequestId { client: name.as_str().into(), sequence }, 0);
         let reply = ask(assuming(transact(Some(id), reads, writes), &pending)).await;
         was_rejected = matches!(reply, Some(Reply::Transact(Outcome::Rejected { .. })));
+        commits_of_its_own +=
+            u64::from(matches!(reply, Some(Reply::Transact(Outcome::Committed { .. }))));
         if let Some(Reply::Transact(outcome)) = reply
             && (start + WARM_UP..start + length).contains(&sim.now())
         {

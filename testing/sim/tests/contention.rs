@@ -74,36 +74,46 @@ fn assert_commits_go_on(storm: Contention) {
     }
 }
 
-fn chained(vanishing_percent: usize) -> Contention {
-    Contention {
-        retry_policy: RetryPolicy::Pipelined { vanishing_percent, rehearses: false },
-        ..storm()
-    }
+fn chained(vanishing_percent: usize, rehearses: bool) -> Contention {
+    Contention { retry_policy: RetryPolicy::Pipelined { vanishing_percent, rehearses }, ..storm() }
 }
 
 /// Of all the workload's containers. With one commit in each turn, at most 81% could commit, and the
 /// busiest would take 19 a second.
 #[test]
 fn chains_commit_nearly_all_of_a_storm_even_while_callers_vanish() {
-    let result =
-        assert_no_collapse(Contention { per_s: 1_870.0, containers: 10_000, ..chained(5) });
+    assert_nearly_all_commit(chained(5, false));
+}
+
+#[test]
+fn so_do_those_of_callers_who_rehearse() {
+    assert_nearly_all_commit(chained(5, true));
+}
+
+fn assert_nearly_all_commit(storm: Contention) {
+    let result = assert_no_collapse(Contention { per_s: 1_870.0, containers: 10_000, ..storm });
     assert!(100 * result.committed() >= 93 * result.offered, "{result:?}");
     assert!(10 * result.attempts <= 13 * result.committed(), "{result:?}");
-    assert!(result.hottest_commits >= 60 * storm().length.as_secs(), "{result:?}");
+    assert!(result.hottest_commits >= 60 * storm.length.as_secs(), "{result:?}");
     let shares = ContentionResult::shares(result.busiest_commits);
     assert!(shares.iter().all(|share| *share >= 0.28), "{result:?}");
 }
 
 #[test]
 fn chains_go_on_after_a_leader_crashes_and_through_a_cut() {
-    assert_commits_go_on(chained(0));
+    assert_commits_go_on(chained(0, false));
+}
+
+#[test]
+fn held_links_go_on_after_a_leader_crashes_and_through_a_cut() {
+    assert_commits_go_on(chained(0, true));
 }
 
 #[test]
 fn callers_who_are_too_slow_for_a_hand_off_commit_no_fewer_in_chains_than_by_turns() {
     let (think, length) = (Duration::from_millis(50), Duration::from_secs(4));
-    let [by_turns, in_chains] =
-        [storm(), chained(0)].map(|it| contention(1, Contention { think, length, ..it }).unwrap());
+    let [by_turns, in_chains] = [storm(), chained(0, false)]
+        .map(|it| contention(1, Contention { think, length, ..it }).unwrap());
     assert!(in_chains.committed() >= by_turns.committed(), "{in_chains:?}, {by_turns:?}");
 }
 

@@ -105,7 +105,16 @@ fn chains_starve_no_region_whether_it_is_distant_or_its_callers_accept_no_pendin
 }
 
 #[test]
+fn nor_do_chains_whose_links_are_made_side_by_side() {
+    use Claim::{Holder, HolderInLine};
+    assert_shares(0.2, [HolderInLine, HolderInLine, Holder], None);
+    assert_shares(0.2, [Holder, Holder, HolderInLine], None);
+    assert_shares(0.1, [HolderInLine; 3], Some(1_000));
+}
+
+#[test]
 fn blind_writers_make_way_for_chains() {
+    assert_commits_beside(Stream::PlainWrites, Claim::HolderInLine);
     assert_commits_beside(Stream::PlainWrites, Claim::HolderInChain);
 }
 

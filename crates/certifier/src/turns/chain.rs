@@ -30,7 +30,7 @@ use meridian_protocol::turns::{
     LONGEST_LINK_WAIT, LONGEST_READ_WAIT, PENDING_COST, TurnSignal, TurnUse,
 };
 
-use super::early_links::{EarlyLinks, HeldLink, MOST_EARLY, PATIENCE};
+use super::early_links::{EarlyLinks, HeldLink, MOST_EARLY};
 use super::values::{Hashed, ValueHash, Values};
 use super::wait_queue::{GRACE, MAX_QUEUED, WaitQueue};
 use super::{Submitted, TurnSignals};
@@ -164,7 +164,7 @@ impl Chain {
             (assumed.hash(field), assumed.after(field, &transaction).hashed(field))
         };
         let left = leaves.as_ref().map(|it| it.hash);
-        assumes.inspect(|assumes| self.early.on_link(*assumes, left));
+        assumes.inspect(|assumes| self.early.on_link(now, *assumes, left));
         let is_next = self.may_go_on(now, queue) && assumes == self.tip().hash(field);
         let is_early = |value: &ValueHash| {
             !is_next
@@ -362,7 +362,8 @@ impl Chain {
             let link = tip.zip(reader.announced).filter(|_| may_go_on);
             let is_followed = link.as_ref().is_some_and(|(_, it)| self.early.follow(it.hash));
             link.into_iter().for_each(|link| self.early.expect(now, link, false));
-            self.awaited_until = Some(now + if is_followed { PATIENCE } else { GRACE });
+            self.awaited_until =
+                Some(now + if is_followed { self.early.patience() } else { GRACE });
         }
         self.lapses = self.lapses.saturating_add(has_lapsed.into());
         let is_idle_crowd = self.lapses >= IDLE_AFTER_LAPSES && self.readers.len() >= CROWD;

@@ -15,12 +15,13 @@ use meridian_model::Instant;
 
 use super::Submitted;
 use super::values::{Hashed, ValueHash};
+use super::wait_queue::GRACE;
 
 /// How many callers of one chain may have been given announced values at once.
 pub(super) const MOST_EARLY: usize = 256;
-/// How long the link of a caller who has announced its value is waited for. It is less than the shortest
-/// timeout of a turn, so that the chain can still go on without it.
-pub(super) const PATIENCE: Duration = Duration::from_millis(200);
+/// The longest that the link of a caller who has announced its value is waited for. It is less than the
+/// shortest timeout of a turn, so that the chain can still go on without it.
+const MOST_PATIENCE: Duration = Duration::from_millis(200);
 /// How long the caller of a link that will be declined is expected to take to read again.
 const RETURN: Duration = Duration::from_millis(500);
 /// After an announcement has proved false, none is handed on until this many have proved true. So callers
@@ -34,6 +35,7 @@ struct Expected {
     assumes: ValueHash,
     announced: Hashed,
     is_early: bool,
+    since: Instant,
     until: Instant,
 }
 
@@ -52,6 +54,8 @@ pub(super) struct EarlyLinks {
     /// What the links that are being declined were to leave, and until when their callers are waited for.
     returning: Vec<(ValueHash, Instant)>,
     proofs_needed: u8,
+    /// The longest that a link has lately taken to come, if any has. It fades with each that is quicker.
+    slowest: Option<Duration>,
 }
 
 impl EarlyLinks {
@@ -63,6 +67,11 @@ impl EarlyLinks {
         self.proofs_needed == 0 && self.len() < MOST_EARLY
     }
 
+    /// How long a link is waited for. All the regions may be waiting too.
+    pub(super) fn patience(&self) -> Duration {
+        self.slowest.map_or(MOST_PATIENCE, |slowest| (3 * slowest).clamp(GRACE, MOST_PATIENCE))
+    }
+
     /// It `is_early` if what it assumes has only been announced.
     pub(super) fn expect(
         &mut self,
@@ -70,17 +79,19 @@ impl EarlyLinks {
         (assumes, announced): (ValueHash, Hashed),
         is_early: bool,
     ) {
-        self.expected.push(Expected { assumes, announced, is_early, until: now + PATIENCE });
+        let until = now + self.patience();
+        self.expected.push(Expected { assumes, announced, is_early, since: now, until });
     }
 
     /// A link has come. Several callers may have been given what it assumes.
-    pub(super) fn on_link(&mut self, assumes: ValueHash, leaves: Option<ValueHash>) {
+    pub(super) fn on_link(&mut self, now: Instant, assumes: ValueHash, leaves: Option<ValueHash>) {
         let given = (0..self.expected.len()).filter(|at| self.expected[*at].assumes == assumes);
         let is_false = |at: &usize| Some(self.expected[*at].announced.hash) != leaves;
         if let Some(at) = given.min_by_key(is_false) {
             self.proofs_needed =
                 if is_false(&at) { PROOFS } else { self.proofs_needed.saturating_sub(1) };
-            self.expected.remove(at);
+            let faded = self.slowest.unwrap_or(MOST_PATIENCE / 3) * 31 / 32;
+            self.slowest = Some(faded.max(now - self.expected.remove(at).since));
         }
     }
 
@@ -143,6 +154,7 @@ impl EarlyLinks {
         self.returning.retain(|(_, until)| now < *until);
         if self.expected.extract_if(.., |it| now >= it.until).count() > 0 {
             self.proofs_needed = (self.proofs_needed + 1).min(PROOFS);
+            self.slowest = self.slowest.map(|slowest| (slowest * 5 / 4).min(MOST_PATIENCE));
         }
     }
 

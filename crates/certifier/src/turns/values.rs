@@ -88,7 +88,10 @@ impl Values {
     }
 
     /// Those of them that are of the hot entity.
-    pub(super) fn of<'a>(field: &Field, values: impl IntoIterator<Item = &'a PendingValue>) -> Self {
+    pub(super) fn of<'a>(
+        field: &Field,
+        values: impl IntoIterator<Item = &'a PendingValue>,
+    ) -> Self {
         let own = values.into_iter().filter(|(it, _)| it.entity == field.entity);
         let own = own.map(|(it, value)| (&*it.attribute, value.as_ref().map(Value::as_ref)));
         Self::default().with(field, own)

@@ -97,7 +97,10 @@ impl TurnHarness {
             match message {
                 Message::TurnRequests(requests) => self.requests.extend(requests),
                 Message::AnnouncedReads(reads) => {
-                    self.announced.extend(reads.into_iter().flat_map(|it| it.1))
+                    reads.into_iter().for_each(|(request, values)| {
+                        self.requests.push(request);
+                        self.announced.extend(values);
+                    })
                 }
                 Message::Submit(_, all) => assert!(all.len() == 1 && sent.proposals.len() == 1),
                 _ => {}
@@ -250,8 +253,18 @@ fn the_leader_is_told_only_small_announcements_and_only_of_the_hot_entity() {
         let announced = Rehearsal::Done(vec![value("other/1"), value(HOT)]);
         let rig = TurnHarness::idle().read(Selection::only(["slot"]), announced);
         assert_eq!(rig.announced, vec![value(HOT); passed_on]);
-        assert_eq!(rig.requests.len(), 1 - passed_on);
+        assert_eq!(rig.requests.len(), 1);
     }
+}
+
+#[test]
+fn a_caller_who_has_announced_and_is_handed_nothing_assumes_the_snapshots_value_of_what_it_read() {
+    let announced = ["slot", "unread"].map(|name| (Field::new(HOT, name), Some(7.into())));
+    let mut rig =
+        TurnHarness::idle().read(Selection::only(["slot"]), Rehearsal::Done(announced.to_vec()));
+    rig.signal(rig.requests[0].correlation_id, TurnSignal::Pending(Vec::new()));
+    let (.., pending) = rig.gateway.result().unwrap().unwrap().reply.into_read().unwrap();
+    assert_eq!(pending, [(Field::new(HOT, "slot"), None)]);
 }
 
 /// A reader has seen the slot at position 5, and has been given a pending value. Gives its link's condition.

@@ -10,14 +10,14 @@ use crate::contention::{self, Contention, ContentionResult, RetryPolicy};
 use crate::world::Prices;
 
 /// `testing/workloads/hot.toml`, on machines that lose about a seventh of their time. A link then takes
-/// far longer than the 5 ms between the busiest container's callers, so not all of them can commit.
-/// Returns each region's commits on the busiest containers.
-fn assert_most_commit(seed: u64) -> [u64; 3] {
+/// far longer than the 5 ms between the busiest container's callers, so unless they rehearse, not all of them
+/// can commit. Returns each region's commits on the busiest containers.
+fn assert_commits(seed: u64, rehearses: bool, least_percent: u64) -> [u64; 3] {
     let storm = Contention {
         per_s: 1_870.0,
         containers: 10_000,
         length: Duration::from_secs(6),
-        retry_policy: RetryPolicy::Pipelined { vanishing_percent: 0, rehearses: false },
+        retry_policy: RetryPolicy::Pipelined { vanishing_percent: 0, rehearses },
         think: Duration::from_millis(5),
         gateways_per_region: 8,
         moves_every: Duration::from_secs(3),
@@ -31,7 +31,7 @@ fn assert_most_commit(seed: u64) -> [u64; 3] {
         let result = contention::run(sim, storm).await;
         noise.stop();
         println!("{result:?}");
-        assert!(100 * result.committed() >= 80 * result.offered, "{result:?}");
+        assert!(100 * result.committed() >= least_percent * result.offered, "{result:?}");
         assert!(10 * result.attempts <= 14 * result.committed(), "{result:?}");
         found.set(result.busiest_commits);
     });
@@ -40,9 +40,18 @@ fn assert_most_commit(seed: u64) -> [u64; 3] {
 
 #[test]
 fn chains_on_stalling_machines_commit_most_of_a_storm_and_share_it_among_the_regions() {
+    assert_commits_are_shared(false, 80);
+}
+
+#[test]
+fn nine_tenths_commit_if_callers_rehearse() {
+    assert_commits_are_shared(true, 90);
+}
+
+fn assert_commits_are_shared(rehearses: bool, least_percent: u64) {
     let runs = thread::scope(|scope| {
         [1, 2, 3]
-            .map(|seed| scope.spawn(move || assert_most_commit(seed)))
+            .map(|seed| scope.spawn(move || assert_commits(seed, rehearses, least_percent)))
             .map(|it| it.join().unwrap())
     });
     let shares = runs.map(ContentionResult::shares);

@@ -67,7 +67,8 @@ pub(super) fn open(
         Call::Read { entities, at } => entry.with(Get::new(entities, at, None)),
         Call::PipelinedRead { entities, at, rehearsal } => {
             let field = parts.log.hot_fields().field_of_read(now, &entities);
-            let link = field.map(|field| Box::new(Link::new(&field, rehearsal, cluster)));
+            let link =
+                field.map(|field| Box::new(Link::new(&field, &entities, rehearsal, cluster)));
             entry.with(Get::new(entities, at, link))
         }
         Call::Search { search, limit, page, at } => {

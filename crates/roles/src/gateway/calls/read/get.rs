@@ -2,7 +2,7 @@
 //! for a place in that field's chain, where it may be given the values that the link before it is
 //! to write. A caller who offers to rehearse is asked to do that first.
 
-use meridian_model::api::{At, Error, Rehearsal, Reply};
+use meridian_model::api::{At, Error, PendingValue, Rehearsal, Reply};
 use meridian_model::query::{EntityState, QueryAnswer};
 use meridian_model::{Cluster, Edition, Field, Key, Position, Selection, StoreKind, cost};
 use meridian_protocol::turns::{
@@ -31,16 +31,38 @@ pub(crate) struct Link {
 }
 
 impl Link {
-    /// Keeps only what is announced for the field's entity, and only if a hub can take that.
-    pub(crate) fn new(field: &Field, mut rehearsal: Rehearsal, cluster: &Cluster) -> Self {
+    /// Keeps only what is announced for the attributes that are `wanted` of the field's entity, and only if
+    /// a hub can take that.
+    pub(crate) fn new(
+        field: &Field,
+        wanted: &[(Key, Selection)],
+        mut rehearsal: Rehearsal,
+        cluster: &Cluster,
+    ) -> Self {
         if let Rehearsal::Done(announced) = &mut rehearsal {
-            announced.retain(|(it, _)| it.entity == field.entity);
+            let names = wanted.iter().find(|(key, _)| *key == field.entity).map(|it| &it.1);
+            announced.retain(|(it, _)| {
+                it.entity == field.entity && names.is_some_and(|all| all.contains(&it.attribute))
+            });
         }
         let bytes: usize = rehearsal.announced().iter().map(cost::pending_value).sum();
         if bytes > PENDING_COST || cluster.editions().written < Edition::THIRD {
             rehearsal = Rehearsal::None;
         }
         Self { wait_queue: WaitQueueId::of(field), rehearsal }
+    }
+
+    /// The reply if the chain has no values to give. A caller who has announced its own is to assume the
+    /// snapshot's. If it loses, it then waits with the chain, and does not take a whole turn by itself.
+    fn reply_without_values(&self, position: Position, entities: Vec<(Key, EntityState)>) -> Reply {
+        let stored = |(field, _): &PendingValue| {
+            let (_, state) = entities.iter().find(|(key, _)| *key == field.entity)?;
+            Some((field.clone(), state.value(&field.attribute).cloned()))
+        };
+        match Vec::from_iter(self.rehearsal.announced().iter().filter_map(stored)) {
+            pending if pending.is_empty() => Reply::Read { position, entities },
+            pending => Reply::PendingRead { position, entities, pending, rehearse: false },
+        }
     }
 }
 
@@ -130,8 +152,7 @@ impl Get {
     }
 
     fn respond(&mut self, event: Event, cx: &mut Context) -> Step {
-        let (Some(held), Some(&Link { wait_queue, .. })) = (&mut self.held, self.link.as_deref())
-        else {
+        let (Some(held), Some(link)) = (&mut self.held, self.link.as_deref()) else {
             let reply = self.read.step(event, cx)?;
             return Ok(reply.and_then(|reply| self.await_link(reply, cx)));
         };
@@ -145,10 +166,15 @@ impl Get {
                 let is_hot = |key: &Key| pending.iter().all(|(field, _)| field.entity == *key);
                 let hot = entities.iter().find(|(key, _)| !pending.is_empty() && is_hot(key));
                 let Some((entity, state)) = hot else {
-                    return Ok(Some(Reply::Read { position, entities }));
+                    return Ok(Some(link.reply_without_values(position, entities)));
                 };
                 let (entity, cells) = (entity.clone(), state.cells.clone());
-                cx.log.remember_offer(Offer { wait_queue, entity, position, cells });
+                cx.log.remember_offer(Offer {
+                    wait_queue: link.wait_queue,
+                    entity,
+                    position,
+                    cells,
+                });
                 Ok(Some(Reply::PendingRead { position, entities, pending, rehearse: false }))
             }
             (Ok(_), Event::Signal(TurnSignal::Full(hint))) => {
