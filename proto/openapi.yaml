@@ -7,7 +7,7 @@ info:
     Write an entity once, and read it back consistently from a key-value store, a search index, an
     archive and a live stream. Every gateway serves this description at `/v1/openapi.yaml`.
 
-    An unknown field in a request is an error. An optional field that is `null` counts as left out.
+    An unknown field in a request is an error. An optional field that is `null` counts as left out, but a write whose only `as_of` or `set_as_of` is `null` is invalid.
     Answers may gain fields. Lengths are limited in bytes of UTF-8, and the keys, names and values
     of one request to 2 MiB. One request names at most 32,768 attributes in all.
 servers:

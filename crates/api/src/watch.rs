@@ -76,15 +76,22 @@ impl WatchCursor {
     /// Goes on with a snapshot, from a page's token. Its calls need `bookmark` as this leaves it.
     pub fn at_page(
         filter: KeyFilter,
+        options: WatchOptions,
         page: PageToken,
         bookmark: &mut Option<Bookmark>,
     ) -> Result<Self, Error> {
-        let (call, _) =
-            ScanCursor::filtered_call(filter, SCAN_PAGE, Some(page), At::Recent, bookmark)?;
+        let (call, _) = ScanCursor::filtered_call(
+            filter,
+            options.marks,
+            SCAN_PAGE,
+            Some(page),
+            At::Recent,
+            bookmark,
+        )?;
         match call {
             Call::Scan { filter, at, after: Some(key), after_attribute, .. } => {
                 let phase = WatchPhase::Scanning { at, after: Some(key), after_attribute };
-                Ok(Self { filter, options: WatchOptions::default(), phase })
+                Ok(Self { filter, options, phase })
             }
             _ => Err(PageToken::misfit()),
         }
@@ -118,7 +125,7 @@ impl WatchCursor {
 
     /// For the tokens of its snapshot's pages.
     pub fn question(&self) -> ScanQuestion {
-        ScanQuestion::of(&self.filter)
+        ScanQuestion::of(&self.filter, self.options.marks)
     }
 
     pub fn is_scanning(&self) -> bool {

@@ -179,12 +179,9 @@ impl<T> Pages<T> {
                 search.count &= self.count.is_none();
                 (Call::Search { search, limit, page, at }, None)
             }
-            PagedQuery::Scan { prefix, marks: with_marks } => {
-                let (mut call, question) =
-                    ScanCursor::call(prefix, limit, page, at, &mut bookmark)?;
-                if let Call::Scan { marks, .. } = &mut call {
-                    *marks = with_marks;
-                }
+            PagedQuery::Scan { prefix, marks } => {
+                let (call, question) =
+                    ScanCursor::call(prefix, marks, limit, page, at, &mut bookmark)?;
                 (call, Some(question))
             }
             PagedQuery::History(entity) => (Call::History { entity, limit, page, at }, None),

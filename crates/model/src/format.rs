@@ -16,11 +16,13 @@ const RAISED_BY_EDITION_2: &[Format] = &[Format::Checkpoints, Format::PageToken]
 /// The formats whose versions are one higher in edition 3 than in 2, besides `peer` and `folder`.
 const RAISED_BY_EDITION_3: &[Format] = &[
     Format::Records,
+    Format::Checkpoints,
     Format::KV,
     Format::INDEX,
     Format::ARCHIVE,
     Format::STREAM,
     Format::Postgres,
+    Format::PageToken,
 ];
 
 /// What each edition after the first has raised.

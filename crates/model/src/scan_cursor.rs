@@ -6,7 +6,7 @@ use serde::{Deserialize, Serialize};
 use crate::api::{At, Call, CallResponse, Error, PageToken, Reply};
 use crate::codec::Trailing;
 use crate::query::KeyFilter;
-use crate::{Bookmark, Buckets, Date, Format, Key, Name, Position, codec};
+use crate::{Bookmark, Buckets, Date, Edition, Editions, Format, Key, Name, Position, codec};
 
 #[derive(Debug, Serialize, Deserialize)]
 pub struct ScanCursor {
@@ -26,12 +26,15 @@ pub struct ScanQuestion {
     has_entity: bool,
     buckets: Buckets,
     time: Option<Date>,
+    /// A token has this in its [`ScanOrigin`].
+    #[serde(skip)]
+    marks: bool,
 }
 
 impl ScanQuestion {
-    pub fn of(KeyFilter { entity, prefix, buckets }: &KeyFilter) -> Self {
+    pub fn of(KeyFilter { entity, prefix, buckets }: &KeyFilter, marks: bool) -> Self {
         let (prefix_bytes, has_entity) = (prefix.len() as u32, entity.is_some());
-        Self { prefix_bytes, has_entity, buckets: *buckets, time: None }
+        Self { prefix_bytes, has_entity, buckets: *buckets, time: None, marks }
     }
 }
 
@@ -40,6 +43,8 @@ struct ScanOrigin {
     question: ScanQuestion,
     /// It names the cluster, the log and its branch, so a gateway of any other refuses it.
     log: Bookmark,
+    /// Absent before edition 3, when nothing had a mark.
+    marks: Trailing<bool>,
 }
 
 impl ScanOrigin {
@@ -47,12 +52,14 @@ impl ScanOrigin {
         let point = answered.points.iter().find(|point| point.position >= position);
         let (log, points) = (answered.log, point.into_iter().copied().collect());
         let log = Bookmark { log, points, ..Bookmark::at(answered.cluster, Position::ZERO) };
-        Self { question, log }
+        let has_marks = Editions::in_force().written >= Edition::THIRD;
+        Self { question, log, marks: Trailing(has_marks.then_some(question.marks)) }
     }
 
     fn fits(&self, asked: ScanQuestion, bookmark: Option<&Bookmark>) -> bool {
         let filter = |it: ScanQuestion| (it.prefix_bytes, it.has_entity, it.buckets);
         filter(asked) == filter(self.question)
+            && self.marks.0.is_none_or(|marks| marks == asked.marks)
             && (asked.time.is_none() || asked.time == self.question.time)
             && bookmark.is_none_or(|it| it.can_join(&self.log))
     }
@@ -79,25 +86,37 @@ impl ScanCursor {
     /// `bookmark` as this leaves it.
     pub fn call(
         prefix: Key,
+        marks: bool,
         limit: u32,
         page: Option<PageToken>,
         at: At,
         bookmark: &mut Option<Bookmark>,
     ) -> Result<(Call, ScanQuestion), Error> {
-        Self::filtered_call(KeyFilter { prefix, ..KeyFilter::default() }, limit, page, at, bookmark)
+        let filter = KeyFilter { prefix, ..KeyFilter::default() };
+        Self::filtered_call(filter, marks, limit, page, at, bookmark)
     }
 
     pub fn filtered_call(
         filter: KeyFilter,
+        marks: bool,
         limit: u32,
         page: Option<PageToken>,
         at: At,
         bookmark: &mut Option<Bookmark>,
     ) -> Result<(Call, ScanQuestion), Error> {
         let time = if let At::Time(time) = at { Some(time) } else { None };
-        let mut question = ScanQuestion { time, ..ScanQuestion::of(&filter) };
+        let mut question = ScanQuestion { time, ..ScanQuestion::of(&filter, marks) };
+        let scan = |filter, after, after_attribute, at| Call::Scan {
+            filter,
+            after,
+            after_attribute,
+            limit,
+            at,
+            for_watch: false,
+            marks,
+        };
         let Some(PageToken(token)) = page else {
-            return Ok((Call::scan(filter, limit, at), question));
+            return Ok((scan(filter, None, None, at), question));
         };
         let cursor = codec::from_text::<Self>(Format::PageToken, &token).ok().filter(|it| {
             let fits = |origin: &ScanOrigin| origin.fits(question, bookmark.as_ref());
@@ -111,22 +130,11 @@ impl ScanCursor {
             (None, At::Time(time)) => At::Time(time),
             _ => At::Exactly(position),
         };
-        if let Some(ScanOrigin { question: first, log }) = origin.0 {
-            question = first;
+        if let Some(ScanOrigin { question: first, log, .. }) = origin.0 {
+            question.time = first.time;
             bookmark.get_or_insert_with(|| Bookmark::at(log.cluster, Position::ZERO)).join(&log);
         }
-        Ok((
-            Call::Scan {
-                filter,
-                after: Some(after),
-                after_attribute,
-                limit,
-                at,
-                for_watch: false,
-                marks: false,
-            },
-            question,
-        ))
+        Ok((scan(filter, Some(after), after_attribute, at), question))
     }
 }
 
@@ -138,7 +146,7 @@ mod tests {
     #[test]
     fn a_later_page_goes_by_its_position_since_its_time_may_be_forgotten() {
         let (at, position) = (At::Time(Date::default()), Position(7));
-        let ask = |page| ScanCursor::call("a/".into(), 1, page, at, &mut None).unwrap();
+        let ask = |page| ScanCursor::call("a/".into(), false, 1, page, at, &mut None).unwrap();
         let entities = vec![("a/1".into(), Default::default())];
         let reply = Reply::Scan { position, entities, more: true, partial: false };
         let first =

@@ -14,7 +14,9 @@ use meridian_model::{
 use serde::Deserialize;
 
 use super::search::{SortJson, WhereJson, conditions};
-use super::strict::{BoundedList, ByName, Scalar, StrictObject, items, parse, whole};
+use super::strict::{
+    BoundedList, ByName, Scalar, StrictObject, given, given_whole, items, mark, parse, whole,
+};
 use super::transaction::{
     AttributeNames, ConditionJson, IntentJson, ReadJson, SearchReadJson, objects, selection,
 };
@@ -150,9 +152,10 @@ body!(WriteBody {
     entity: Key,
     set: Option<ByName<Option<Scalar>>>,
     remove: Option<bool>,
-    #[serde(default, deserialize_with = "whole")]
-    as_of: Option<u64>,
-    as_of_time: Option<String>,
+    #[serde(default, deserialize_with = "given_whole")]
+    as_of: Option<Option<u64>>,
+    #[serde(default, deserialize_with = "given")]
+    as_of_time: Option<Option<String>>,
     ack: Option<String>,
     id: Option<StrictObject<RequestIdJson>>,
 });
@@ -165,7 +168,7 @@ fn write(body: WriteBody) -> Result<CallRequest, Error> {
     }
     let ack = ack(body.ack)?;
     let changes = changes(body.set.ok_or_else(|| Error::invalid("missing field `set`"))?);
-    let changes = changes.with_as_of(crate::as_of(body.as_of, body.as_of_time.as_deref())?);
+    let changes = changes.with_as_of(mark("as_of", body.as_of, body.as_of_time)?);
     let call = Call::Write {
         idempotency_key: idempotency_key(body.id)?,
         entity: body.entity,
@@ -192,9 +195,10 @@ fn changes(ByName(set): ByName<Option<Scalar>>) -> Changes {
 struct PlainWriteJson {
     entity: Key,
     set: ByName<Option<Scalar>>,
-    #[serde(default, deserialize_with = "whole")]
-    as_of: Option<u64>,
-    as_of_time: Option<String>,
+    #[serde(default, deserialize_with = "given_whole")]
+    as_of: Option<Option<u64>>,
+    #[serde(default, deserialize_with = "given")]
+    as_of_time: Option<Option<String>>,
     id: Option<StrictObject<RequestIdJson>>,
 }
 
@@ -211,7 +215,7 @@ fn writes(body: WritesBody) -> Result<CallRequest, Error> {
         ));
     }
     let write = |StrictObject(PlainWriteJson { entity, set, as_of, as_of_time, id })| {
-        let changes = changes(set).with_as_of(crate::as_of(as_of, as_of_time.as_deref())?);
+        let changes = changes(set).with_as_of(mark("as_of", as_of, as_of_time)?);
         Ok(PlainWrite { idempotency_key: idempotency_key(id)?, entity, changes })
     };
     let writes = body.writes.0.into_iter().map(write).collect::<Result<_, Error>>()?;
@@ -345,11 +349,8 @@ fn scan(body: ScanBody) -> Result<(CallRequest, ScanQuestion), Error> {
     let (prefix, limit) =
         (body.prefix.unwrap_or_default(), body.limit.unwrap_or(limits::DEFAULT_PAGE));
     let mut bookmark = parse_bookmark(body.bookmark)?;
-    let (mut call, question) =
-        ScanCursor::call(prefix, limit, body.page.map(PageToken), at, &mut bookmark)?;
-    if let Call::Scan { marks, .. } = &mut call {
-        *marks = body.marks == Some(true);
-    }
+    let (page, marks) = (body.page.map(PageToken), body.marks == Some(true));
+    let (call, question) = ScanCursor::call(prefix, marks, limit, page, at, &mut bookmark)?;
     Ok((CallRequest { bookmark, ..request(call, None, body.timeout_ms)? }, question))
 }
 
@@ -423,17 +424,17 @@ impl WatchQuery {
         let filter =
             KeyFilter { entity: self.entity, prefix: self.prefix.unwrap_or_default(), buckets };
         let mut bookmark = parse_bookmark(self.bookmark)?;
+        let options =
+            WatchOptions { marks: self.marks == Some(true), values: self.values == Some(true) };
         let cursor = match self.page.map(PageToken) {
             Some(_) if self.snapshot != Some(true) => {
                 return Err(Error::invalid("`page` needs `snapshot`"));
             }
             Some(page) if start == Start::Snapshot => {
-                WatchCursor::at_page(filter, page, &mut bookmark)?
+                WatchCursor::at_page(filter, options, page, &mut bookmark)?
             }
-            _ => WatchCursor::new(filter, start),
+            _ => WatchCursor::new(filter, start).with_options(options),
         };
-        let options =
-            WatchOptions { marks: self.marks == Some(true), values: self.values == Some(true) };
-        Ok((cursor.with_options(options), bookmark))
+        Ok((cursor, bookmark))
     }
 }

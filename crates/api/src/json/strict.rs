@@ -7,7 +7,7 @@ use std::marker::PhantomData;
 use base64::Engine;
 use base64::engine::general_purpose::STANDARD;
 use meridian_model::api::Error;
-use meridian_model::{Name, Value, limits};
+use meridian_model::{AsOf, Name, Value, limits};
 use serde::de::value::MapAccessDeserializer;
 use serde::de::{self, MapAccess, SeqAccess, Unexpected, Visitor};
 use serde::{Deserialize, Deserializer};
@@ -171,6 +171,30 @@ pub(super) fn whole<'de, D: Deserializer<'de>, T: Deserialize<'de>>(
         }
         number => T::deserialize(serde_json::Value::from(number)).map_err(de::Error::custom),
     }
+}
+
+/// [`given`] and [`whole`] together.
+pub(super) fn given_whole<'de, D: Deserializer<'de>>(
+    deserializer: D,
+) -> Result<Option<Option<u64>>, D::Error> {
+    whole(deserializer).map(Some)
+}
+
+/// The mark that a write's two [`given`] fields name. A `null` is often a time that could not be
+/// parsed, and a write with no mark would replace anything. So it needs a mark in the other field.
+pub(super) fn mark(
+    name: &str,
+    number: Option<Option<u64>>,
+    time: Option<Option<String>>,
+) -> Result<Option<AsOf>, Error> {
+    let is_named = number.is_some() || time.is_some();
+    let mark = crate::as_of(number.flatten(), time.flatten().as_deref())?;
+    if is_named && mark.is_none() {
+        return Err(Error::invalid(format!(
+            "`{name}` and `{name}_time` may not be null; to clear the mark, leave both out"
+        )));
+    }
+    Ok(mark)
 }
 
 /// An attribute's value.

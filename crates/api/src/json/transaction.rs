@@ -8,7 +8,9 @@ use meridian_model::{
 use serde::{Deserialize, Deserializer, de};
 use serde_json::value::RawValue;
 
-use super::strict::{BoundedList, ByName, Scalar, StrictObject, entries, given, items, whole};
+use super::strict::{
+    BoundedList, ByName, Scalar, StrictObject, entries, given, given_whole, items, mark, whole,
+};
 
 pub(super) type AttributeNames = Option<BoundedList<Name, { limits::ATTRIBUTES }>>;
 
@@ -132,16 +134,17 @@ pub(super) struct IntentJson {
     set: Option<ByName<Option<Scalar>>>,
     add: Option<ByName<Scalar>>,
     copy: Option<ByName<StrictObject<FieldJson>>>,
-    #[serde(default, deserialize_with = "whole")]
-    set_as_of: Option<u64>,
-    set_as_of_time: Option<String>,
+    #[serde(default, deserialize_with = "given_whole")]
+    set_as_of: Option<Option<u64>>,
+    #[serde(default, deserialize_with = "given")]
+    set_as_of_time: Option<Option<String>>,
 }
 
 impl TryFrom<IntentJson> for WriteIntent {
     type Error = Error;
 
     fn try_from(json: IntentJson) -> Result<Self, Error> {
-        let set_as_of = crate::as_of(json.set_as_of, json.set_as_of_time.as_deref())?;
+        let set_as_of = mark("set_as_of", json.set_as_of, json.set_as_of_time)?;
         let set = entries(json.set)
             .map(|(name, value)| (name, value.map_or(Edit::Remove, |value| Edit::Set(value.0))));
         let add = entries(json.add).map(|(name, amount)| (name, Edit::Add(amount.0)));

@@ -196,11 +196,9 @@ impl ScanArgs {
         let (mut page, mut all) = (self.paging.page.map(PageToken), Vec::new());
         loop {
             let mut bookmark = client.bookmark();
-            let (mut call, question) =
-                ScanCursor::call(prefix.clone(), self.paging.limit, page, at, &mut bookmark)?;
-            if let Call::Scan { marks, .. } = &mut call {
-                *marks = self.marks;
-            }
+            let (prefix, limit) = (prefix.clone(), self.paging.limit);
+            let (call, question) =
+                ScanCursor::call(prefix, self.marks, limit, page, at, &mut bookmark)?;
             let mut prepared = client.prepare(call).with_bookmark(bookmark);
             let mut response = client.send(&mut prepared).await?;
             page = ScanCursor::token_after(Some(question), &response).filter(|_| self.paging.all);

@@ -59,7 +59,8 @@ impl WatchArgs {
         // A watch waits out any outage, which is no help to someone whose cluster is not running.
         cli.client.ready().await?;
         let filter = KeyFilter { entity: self.entity, prefix, buckets };
-        let (scan, watch) = (ScanQuestion::of(&filter), cli.client.watch(filter, start));
+        let (scan, watch) =
+            (ScanQuestion::of(&filter, self.marks), cli.client.watch(filter, start));
         let watch = if self.marks { watch.with_marks() } else { watch };
         let mut watch = if self.values { watch.with_values() } else { watch };
         let mut entries = 0;

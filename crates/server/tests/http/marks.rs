@@ -87,6 +87,25 @@ async fn a_transaction_sees_the_winner_and_its_marked_removal_keeps_late_scans_o
     }
 }
 
+/// Half of such a scan would lack the marks of removed attributes.
+#[tokio::test]
+async fn a_page_token_fits_only_a_scan_or_snapshot_with_the_same_choice_of_marks() {
+    let cluster = TestCluster::start().await;
+    for entity in ["a", "b"] {
+        scan(&cluster, entity, json!({"status": "loaded"}), 1).await;
+    }
+    for (first, second) in [(false, false), (false, true), (true, false), (true, true)] {
+        let body = json!({"marks": first, "limit": 1, "latest": true});
+        let page = post(&cluster, "scan", body).await.1["next_page"].take();
+        let (status, _) = post(&cluster, "scan", json!({"marks": second, "page": page})).await;
+        assert_eq!(status, if first == second { 200 } else { 400 }, "{first}, then {second}");
+
+        let query = json!({"snapshot": true, "marks": second, "page": page});
+        let query: meridian_api::json::WatchQuery = serde_json::from_value(query).unwrap();
+        assert_eq!(query.parse(None).is_ok(), first == second);
+    }
+}
+
 #[tokio::test]
 async fn a_watch_ends_at_the_first_as_of_unless_it_asks_for_marks_or_values() {
     let cluster = TestCluster::start().await;
@@ -117,6 +136,10 @@ async fn a_time_becomes_a_mark_and_a_bad_as_of_has_no_effect() {
     let bad = [
         json!({"as_of": 0}),
         json!({"as_of": -1}),
+        json!({"as_of": null}),
+        json!({"as_of_time": null}),
+        json!({"as_of_time": "0001-01-01T00:00:00Z"}),
+        json!({"as_of_time": "1970-01-01T00:00:00Z"}),
         json!({"as_of": 1_u64 << 53}),
         json!({"as_of_time": "noon"}),
         json!({"as_of_time": future}),
@@ -126,12 +149,18 @@ async fn a_time_becomes_a_mark_and_a_bad_as_of_has_no_effect() {
     for fields in bad {
         assert_eq!(post(&cluster, "write", with(fields.clone())).await.0, 400, "{fields}");
     }
+    for (call, name) in [("writes", "as_of"), ("transact", "set_as_of")] {
+        for name in [name.to_owned(), format!("{name}_time")] {
+            let body = json!({"writes": [with(json!({name: null}))]});
+            assert_eq!(post(&cluster, call, body.clone()).await.0, 400, "{body}");
+        }
+    }
     let bare = json!({"entity": "s", "remove": true, "set_as_of": 1});
     for write in [with(json!({"as_of": 1})), with(json!({"set_as_of_time": future})), bare] {
         assert_eq!(post(&cluster, "transact", json!({"writes": [write]})).await.0, 400, "{write}");
     }
     assert_eq!(read(&cluster, "s").await, json!({}));
-    let writes = [future, past].map(|time| with(json!({"as_of_time": time})));
+    let writes = [future, past].map(|time| with(json!({"as_of": null, "as_of_time": time})));
     let results = post(&cluster, "writes", json!({"writes": writes})).await.1["results"].take();
     assert_eq!(results[0]["error"]["code"], "invalid");
     assert_eq!(read(&cluster, "s").await["status"]["as_of"], 1_000_000);
