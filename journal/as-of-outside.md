@@ -9,6 +9,12 @@ The search for a forgotten id reads the stream, and would have failed there too.
 A gateway of 0.3.0 refuses that option. Asking again without it would be a fallback in four languages, for a rare call during an upgrade, so the changelog says to upgrade the nodes first.
 
 A library took one success in a call of many writes as proof that another write, which was `invalid`, had never run. That is false of a time, since each gateway has its own clock. Such a write now stays unknown.
+So does one with a number, since a gateway that has yet to hear of edition 3 calls that `invalid` too.
+
+## A missing time
+
+JSON's `null` first counted as no `as_of`, as it does for any optional field. But JavaScript sends it for a date that it could not parse, and that write then replaced anything. It is now `invalid`, unless the other of the two fields has the mark, since some serializers write every field.
+No library could send it: Python and Java refuse `None` and `null`, Go's zero number and zero time are `invalid`, and Rust has no such value. gRPC cannot tell a field that was forgotten from one that was not meant.
 
 ## Exports
 

@@ -93,7 +93,7 @@ func (d *delivery) takeResults(got answer) bool {
 		return false
 	}
 	// If the bookmark was good, a write that is invalid now was invalid in every send. But each gateway
-	// judges an as_of_time by its own clock, so another may have taken such a write.
+	// judges a mark by its own clock and edition, so another may have taken such a write.
 	isBookmarkGood := slices.ContainsFunc(reply.Results, func(it writeResult) bool { return it.Error == nil })
 	restamps := d.restamps
 	var obstacle *Error
@@ -108,7 +108,8 @@ func (d *delivery) takeResults(got answer) bool {
 		if why.isForgottenID() {
 			d.noteForgotten(it, why)
 		}
-		wasAlwaysInvalid := isBookmarkGood && why.Code == ErrInvalid && it.body["as_of_time"] == nil
+		hasMark := it.body["as_of"] != nil || it.body["as_of_time"] != nil
+		wasAlwaysInvalid := isBookmarkGood && why.Code == ErrInvalid && !hasMark
 		endsDoubt := why.InEverySend || (d.isSettling && why.isForgottenID()) || wasAlwaysInvalid
 		switch {
 		case !why.isFinal():

@@ -1,6 +1,7 @@
 """What every client must do with writes that have an `as_of`."""
 
 from collections.abc import Iterator
+from contextlib import ExitStack
 from datetime import UTC, datetime, timedelta
 from typing import Any
 
@@ -64,6 +65,30 @@ def test_a_time_that_one_gateway_finds_too_far_ahead_ends_no_doubt(scene: Scene,
     assert scene.client().do("write_many", writes=writes)[1] is None
     client = scene.client(scene.faulty(writes=Script(lose_answer)))
     assert failure(lambda: client.do("write_many", writes=writes)) == "unknown"
+
+
+@pytest.fixture(scope="module")
+def unfinished(demo: Cluster, tmp_path_factory: pytest.TempPathFactory) -> Iterator[Cluster]:
+    """A demo whose cluster file is as release 0.3.0 wrote it."""
+    folder = tmp_path_factory.mktemp("unfinished")
+    (folder / "data").mkdir()
+    text = demo.file.read_text().replace("edition = 3", "edition = 2")
+    (folder / "data/cluster.toml").write_text(text)
+    with Cluster.demo(folder) as unfinished:
+        eventually("the demo is healthy", unfinished.is_healthy)
+        yield unfinished
+
+
+def test_a_gateway_that_lacks_edition_3_ends_no_doubt(
+    command: list[str], unfinished: Cluster, own: str
+) -> None:
+    """The first send may have gone to a gateway that has it."""
+    with ExitStack() as stack:
+        scene = Scene(command, unfinished, stack)
+        writes = [write(own, None, n=1), write(own, 1, n=2)]
+        assert scene.client().do("write_many", writes=writes)[1] is None, "the demo was upgraded"
+        client = scene.client(scene.faulty(writes=Script(lose_answer)))
+        assert failure(lambda: client.do("write_many", writes=writes)) == "unknown"
 
 
 def test_the_stream_settles_a_forgotten_id_among_such_writes(scene: Scene, own: str) -> None:

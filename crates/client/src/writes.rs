@@ -95,7 +95,7 @@ pub(crate) async fn deliver(
     let mut retry_after = longest_retry_after(results);
     let any_ok = results.iter().any(Result::is_ok);
     for (write, result) in writes.iter().zip(results.iter_mut()).filter(|_| had_run) {
-        *result = allow_for_earlier_send(result.clone(), is_settling, any_ok && !has_time(write));
+        *result = allow_for_earlier_send(result.clone(), is_settling, any_ok && !has_mark(write));
     }
     for round in 0.. {
         let pause =
@@ -139,7 +139,7 @@ pub(crate) async fn deliver(
             let is_retryable = is_retryable(&sent[nth], &result);
             let had_run = rest.may_have_run || is_unknown(&results[at]);
             results[at] = if had_run {
-                allow_for_earlier_send(result, is_settling, any_ok && !has_time(&sent[nth]))
+                allow_for_earlier_send(result, is_settling, any_ok && !has_mark(&sent[nth]))
             } else {
                 result
             };
@@ -150,9 +150,10 @@ pub(crate) async fn deliver(
     Ok(response)
 }
 
-/// Each gateway checks an `as_of` time by its own clock, so one may take what another finds invalid.
-fn has_time(write: &PlainWrite) -> bool {
-    write.changes.as_of().is_some_and(|as_of| as_of.is_time)
+/// Each gateway judges an `as_of` by its own clock and edition, so one may take what another finds
+/// invalid.
+fn has_mark(write: &PlainWrite) -> bool {
+    write.changes.as_of().is_some()
 }
 
 /// Whether a newer stamp might let it run.

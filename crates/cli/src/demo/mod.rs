@@ -145,9 +145,9 @@ fn layout(args: &DemoArgs) -> Result<ClusterFile> {
         ..NodeConfig::default()
     }));
     if let Some(before) = before {
-        // Another release's planner may have laid it out.
-        let ClusterFile { id, stripes, shards, .. } = *before.file();
-        layout = ClusterFile { id, stripes, shards, ..layout };
+        // Another release's planner may have laid it out, and only `upgrade finish` changes its edition.
+        let ClusterFile { id, edition, stripes, shards, .. } = *before.file();
+        layout = ClusterFile { id, edition, stripes, shards, ..layout };
         for (node, before) in layout.nodes.iter_mut().zip(before.nodes()) {
             node.api.clone_from(&before.api);
             node.peer.clone_from(&before.peer);

@@ -324,7 +324,7 @@ final class Delivery {
           "it has " + positions.size() + " results for " + sent.size() + " writes");
     }
     // If the bookmark was good, a write that is invalid now was invalid in every send. But each
-    // gateway judges an `as_of_time` by its own clock, so another may have taken such a write.
+    // gateway judges a mark by its own clock and edition, so another may have taken such a write.
     boolean isBookmarkGood = failures.contains(null);
     boolean mayRestamp = restamps < MOST_RESTAMPS;
     boolean hasRestamped = false;
@@ -348,6 +348,7 @@ final class Delivery {
               || (isSettling && why.isForgottenId())
               || (isBookmarkGood
                   && why.code() == Failure.Code.INVALID
+                  && !part.body.containsKey("as_of")
                   && !part.body.containsKey("as_of_time"));
       if (!why.isFinal()) {
         retryAfter = Collections.max(List.of(retryAfter, why.retryAfter()));
