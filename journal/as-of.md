@@ -39,7 +39,7 @@ marks share 307,000 ceilings. The machine was busy, and the same run varied by 6
 
 A write of the backlog made 1.41 reads of a file, and 1.05 with 1,024 MiB. So marks that outgrow memory cost a late write at most 0.36 more reads.
 By arithmetic, a cut of twelve minutes at the peak then adds 2.7 million reads to each shard: about five minutes on a local SSD, and half an hour on a network disk, if none is cached.
-The tables' filters and indexes also take about 3 bytes of memory for each mark.
+The tables' filters and indexes also take about 3 bytes of memory for each mark. The planner counts those, but nothing limits them: they are part of [a store's growth](bugs/one-writer-fills-the-cluster.md).
 
 The ceilings were first rebuilt from all the marks at each start, which takes as long as the shard is large. Now 1,024 coarse ones are saved, and stand for the marks from before the start.
 At this size the gain was lost in the noise: opening took 3.1 s before, and 3.4 s afterwards, in a run whose other times were 60% higher.

@@ -48,6 +48,8 @@ pub struct Costs {
     pub index_disk_bytes: f64,
     pub index_memory_bytes: f64,
     pub index_recent_bytes: f64,
+    /// Bytes of an index's memory for each mark: its tables' filters and block indexes.
+    pub index_mark_bytes: f64,
 }
 
 impl Default for Costs {
@@ -81,6 +83,7 @@ impl Default for Costs {
             index_disk_bytes: 40.0,
             index_memory_bytes: 16.0,
             index_recent_bytes: 50_000.0,
+            index_mark_bytes: 3.0,
         }
     }
 }

@@ -201,8 +201,8 @@ impl PlanInput {
     fn memory(&self, shape: RoleCounts, role: RoleKind) -> f64 {
         let Self { load, costs, .. } = self;
         let RoleKind::Store(StoreKind::Index) = role else { return ROLE_MEMORY };
-        let whole =
-            load.entities * costs.index_memory_bytes + load.writes() * costs.index_recent_bytes;
+        let each = costs.index_memory_bytes + load.marks_per_entity * costs.index_mark_bytes;
+        let whole = load.entities * each + load.writes() * costs.index_recent_bytes;
         ROLE_MEMORY + whole / f64::from(shape.shards.index)
     }
 }

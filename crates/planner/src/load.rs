@@ -22,6 +22,8 @@ pub struct ExpectedLoad {
 
     pub entities: f64,
     pub attributes_per_entity: f64,
+    /// Of those, the ones that the index has and that are written with an `as_of`.
+    pub marks_per_entity: f64,
     pub value_bytes: f64,
 
     /// A region that is cut off for this long is to catch up from the logs, in half that time.
@@ -46,6 +48,7 @@ impl ExpectedLoad {
         busiest_share: 0.0,
         entities: 440e6,
         attributes_per_entity: 12.0,
+        marks_per_entity: 0.0,
         value_bytes: 24.0,
         outage: Duration::from_secs(10 * 60),
         span: Duration::from_secs(15 * 60),

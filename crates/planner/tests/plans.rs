@@ -155,6 +155,15 @@ fn each_thing_that_can_be_short_is_named() {
     assert_eq!(error, PlanError::TooFew("east".into(), 3));
 }
 
+#[test]
+fn marks_take_the_indexes_memory() {
+    let memory = |marks_per_entity| {
+        let plan = plan_each(ExpectedLoad { marks_per_entity, ..SMALL }, &sized(&[8, 8, 8]));
+        plan.assignments.iter().map(|it| it.demand.memory).sum::<f64>() / REGIONS.len() as f64
+    };
+    assert_eq!((memory(4.0) - memory(0.0)).round(), 4.0 * 3.0 * SMALL.entities);
+}
+
 fn spread(load: ExpectedLoad) -> PlanInput {
     PlanInput { spread: true, ..PlanInput::new(load) }
 }

@@ -16,7 +16,7 @@ const REGIONS: [&str; 3] = ["east", "central", "west"];
 #[derive(clap::Args)]
 // The parser leaves the group of a struct empty if that flattens another.
 #[group(conflicts_with = "found", args = ["attributes_per_s", "transactions_per_s", "gets_per_s"])]
-#[group(args = ["entities", "outage", "span", "replicas", "copies", "spread", "costs"])]
+#[group(args = ["entities", "marks", "outage", "span", "replicas", "copies", "spread", "costs"])]
 #[command(next_help_heading = "The load, in all regions together")]
 pub(super) struct LoadArgs {
     #[cfg(feature = "lab")]
@@ -34,6 +34,9 @@ pub(super) struct LoadArgs {
     /// Entities stored [default: 1000000]
     #[arg(long, value_name = "N")]
     entities: Option<u64>,
+    /// How many searchable attributes of each entity are written with an as_of [default: 0]
+    #[arg(long, value_name = "N")]
+    marks: Option<u16>,
     /// How long a region may be cut off, and still catch up from the logs
     #[arg(long, value_name = "MINUTES", default_value_t = 10)]
     outage: u32,
@@ -63,6 +66,7 @@ impl LoadArgs {
         load.transactions = self.transactions_per_s.map_or(load.transactions, f64::from);
         load.gets = self.gets_per_s.map_or(load.gets, f64::from);
         load.entities = self.entities.map_or(load.entities, |count| count as f64);
+        load.marks_per_entity = self.marks.map_or(load.marks_per_entity, f64::from);
         [load.outage, load.span] =
             [self.outage, self.span].map(|it| Duration::from_mins(it.into()));
         let costs = self.costs.as_ref().map(|path| read(path, parse_costs)).transpose()?;

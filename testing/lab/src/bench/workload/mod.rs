@@ -224,6 +224,8 @@ impl Workload {
     pub fn load(&self, burst: f64) -> ExpectedLoad {
         let Self { data, regions, updates, transactions, reads, .. } = self;
         let mean = |(least, most): (usize, usize)| (least + most) as f64 / 2.0;
+        let meridian_model::Attributes { indexed, text, .. } =
+            meridian_model::Attributes::freight();
         ExpectedLoad {
             attributes: updates.attributes_per_s * burst,
             attributes_per_write: mean(updates.attributes_per_write),
@@ -238,6 +240,7 @@ impl Workload {
             busiest_share: regions.share.iter().copied().fold(0.0, f64::max),
             entities: (data.shipments + data.containers) as f64,
             attributes_per_entity: data.attributes.into(),
+            marks_per_entity: if updates.as_of { (indexed.len() + text.len()) as f64 } else { 0.0 },
             value_bytes: f64::from(data.value_bytes.0 + data.value_bytes.1) / 2.0,
             ..ExpectedLoad::PEAK
         }
