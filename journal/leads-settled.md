@@ -111,7 +111,7 @@ Only those that could lose data or give a wrong answer. "By reading" means that 
 | A removed PostgreSQL node takes its heir's row. | Reproduced, and fixed. | [removed-node-takes-its-heirs-row](bugs/removed-node-takes-its-heirs-row.md) |
 | `node add --postgres` takes another spelling of a URL in use. | Reproduced, and fixed. | [other-spelling-stops-sql](bugs/other-spelling-stops-sql.md) |
 | A wrong `in_every_send` is a false "no effect". | Reproduced, and fixed. | [renewed-token-calls-a-commit-invalid](bugs/renewed-token-calls-a-commit-invalid.md) |
-| A rebuilt region may forget other names than the original did. | Reproduced, and fixed in part. | [rebuilt-region-runs-a-too-old-write](bugs/rebuilt-region-runs-a-too-old-write.md) |
+| A rebuilt region may forget other names than the original did. | Reproduced, and fixed. | [rebuilt-region-runs-a-too-old-write](bugs/rebuilt-region-runs-a-too-old-write.md) |
 | A stall of 36 s after two regions of five restarted. | Not reproduced. | In 40 such restarts of real processes, on a crowded machine, no region went over 1.4 s without a `global` ack. 60 seeds of `two_regions_of_five_restart`, in [`two_regions.rs`](../testing/sim/src/progress/two_regions.rs), also pause nodes; one runs in CI. |
 | `reshard` goes ahead beside diverged stores, and deletes them | Reproduced and fixed | [change-deletes-a-diverged-store](bugs/change-deletes-a-diverged-store.md) |
 | A stalled drain is put off for the whole of `--repair-after` | Fixed | [stalled-drain-waits-for-days](bugs/stalled-drain-waits-for-days.md) |

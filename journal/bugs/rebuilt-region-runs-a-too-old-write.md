@@ -26,9 +26,17 @@ Tables could still differ in two ways. Rebuilt replicas could start from differe
 A leader now sends its checkpoint abroad only once all its batches are folded, and a holder keeps it only if it has those batches. Such a table is the one that a replay of the folded log gives, so nothing is undone, and all holders agree. No format changes.
 Test: `a_checkpoint_leaves_its_region_only_once_all_its_writes_are_folded`.
 
-## What is left
-A holder that has fallen behind the region's trimmed log is rebased, and gets the region's latest checkpoint with that, folded or not. Its table can differ from the others' if the checkpoint's last batches are never folded, or if it extends the snapshot before it has them and they had another leader.
-A name must also be forgotten in just those batches, the region be rebuilt from that holder, and a copy of the refused write outlive its region. `a_rebuilt_regions_replicas_agree_on_what_is_too_old` is expected to fail.
+## The tape's own checkpoint is a folded table
+One way was left. A holder that had fallen behind the region's trimmed log was rebased, and got the region's latest checkpoint with that, folded or not.
+
+A replica now treats its own log as it does another region's: [the tape's checkpoint](../../crates/log/src/stripe/checkpoints.rs) is a dedup snapshot. The latest checkpoint stays in memory until its batches are folded, and then gets their positions and takes the tape's place.
+In a rejoin the latest is never folded, so the replica replays its own folded batches into the tape's, with the builder that holders already had. Rebases, Raft's snapshots and the tables that a leader sends are all that one value, so no path has a rule of its own.
+
+- **A restart in a long cut** would then replay the whole backlog. So a second checkpoint in a row that is not folded is saved behind the tape's, in the same value. That needs edition 3; before it, such a restart is slower.
+- **It costs** one more decoding and encoding of the table for each checkpoint, and in a rejoin a replay of the region's own ids on three more replicas. The disk gets one table for each checkpoint, as before, and two in a cut. Neither cost was timed.
+- **No mechanism went** but the sender's wait and the holder's test of its last batch. Comparing and undoing stay for the snapshots that 0.3.0 made, each of which is replaced by the next that its region sends.
+
+`a_rebuilt_regions_replicas_agree_on_what_is_too_old` was expected to fail. It now takes its table from the tape, as a rebase does, and passes. The simulator's oracle checks every table that leaves its region against the folded log.
 
 These were worked through, and not built.
 
@@ -38,4 +46,5 @@ These were worked through, and not built.
 | Withhold the rebase until the checkpoint is folded. | With the third region away, the fold needs that very holder. |
 | A holder refuses to give a table that needs undoing. | If no other holder has one, the region could never be rebuilt. |
 | Log each first `too_old`, as a newer stamp is logged. | It closes the bug. But every such answer would wait for a batch of its own to be folded, so [a cut-off region](cut-off-region-never-says-too-old.md) could give none. |
+| Keep a second live table, of the folded log. | It needs no builder, but doubles the table's memory, and the work for each write. |
 | Have only the new epoch's first leader fetch a table, and send it to its followers. | The replicas would agree with each other, but not always with the lost region. It changes how an epoch's first leader is elected, also beside the last release. |

@@ -6,7 +6,8 @@ use std::ops::RangeInclusive;
 use std::time::Duration;
 
 use bytes::Bytes;
-use meridian_log::{StripeLog, dedup_snapshot};
+use meridian_log::StripeLog;
+use meridian_log::dedup_snapshot::{self, DedupSnapshotBuilder};
 use meridian_model::api::{Ack, IdempotencyKey};
 use meridian_model::{
     BatchNumber, BlockNumber, Epoch, Fingerprint, Instant, KeyHash, Lane, Origin, Peer, Position,
@@ -17,7 +18,7 @@ use meridian_protocol::records::{BatchRun, BatchedWrite, StripeGrowth, StripeLen
 use meridian_protocol::{
     AdminCommand, CorrelationId, DenialReason, Effect, Message, Seal, WriteAck,
 };
-use meridian_replication::DiskQueue;
+use meridian_replication::{CommittedTape, DiskQueue, IDS_KEPT_FOR, RecordSource};
 
 use crate::support;
 
@@ -473,6 +474,16 @@ fn a_burst_of_names_without_stamps_that_has_yet_to_commit_cannot_pass_a_quota() 
     assert_eq!(burst(), (room, Err(DenialReason::OverQuota { retry_after_s: 60 })));
 }
 
+/// Brings a snapshot up to date, as a holder in another region does.
+fn extend<'a>(
+    snapshot: Bytes,
+    through: BatchNumber,
+    batches: CommittedTape<'_>,
+    runs: impl Iterator<Item = &'a BatchRun>,
+) -> Option<Bytes> {
+    DedupSnapshotBuilder::open(snapshot, through, IDS_KEPT_FOR)?.build(batches, runs)
+}
+
 #[test]
 fn a_dedup_snapshot_is_brought_up_to_date_a_little_at_a_time() {
     let mut leader = StripeHarness::elected();
@@ -481,10 +492,10 @@ fn a_dedup_snapshot_is_brought_up_to_date_a_little_at_a_time() {
         leader.commit();
     }
     let (batches, through) = (leader.log.group.committed(), leader.log.length().batches);
-    let mut builder = dedup_snapshot::DedupSnapshotBuilder::open(Bytes::new(), through).unwrap();
+    let mut builder = DedupSnapshotBuilder::open(Bytes::new(), through, IDS_KEPT_FOR).unwrap();
     let steps = (1..).find(|_| builder.advance(batches, 2_000).unwrap());
     assert_eq!(steps, Some(10));
-    let at_once = dedup_snapshot::extend(Bytes::new(), through, batches, [].iter());
+    let at_once = extend(Bytes::new(), through, batches, [].iter());
     assert_eq!(builder.finish([].iter(), usize::MAX), at_once);
 }
 
@@ -517,6 +528,19 @@ impl StripeHarness {
         self.log.checkpoint(&mut self.disk)
     }
 
+    /// Brings the tape's checkpoint up to the last of these runs. Returns whether to send it abroad.
+    fn snapshot_through(&mut self, runs: &[BatchRun]) -> bool {
+        let through = runs.last().unwrap().growth.to.batches;
+        let builder = self.log.start_dedup_snapshot(through).unwrap();
+        let snapshot = builder.build(self.log.group.committed(), runs.iter()).unwrap();
+        self.log.set_dedup_snapshot(through, snapshot, &mut self.disk)
+    }
+
+    /// What a holder that has fallen behind the trimmed log is sent.
+    fn sent_with_a_rebase(&self) -> Bytes {
+        self.log.group.committed().checkpoint().unwrap().1
+    }
+
     /// Whether a new client's write with this stamp runs.
     fn runs_with_stamp(&mut self, stamp: u64) -> bool {
         let before = self.log.length().writes;
@@ -527,8 +551,8 @@ impl StripeHarness {
     }
 }
 
-/// Its caller was told `too_old`, and has found in the stream that it never ran. The last snapshot was
-/// taken while some writes had yet to be folded, and a mirror may have extended it before it had those.
+/// Its caller was told `too_old`, and has found in the stream that it never ran. Release 0.3.0 took the last
+/// snapshot while some writes had yet to be folded, and a mirror may have extended it before it had those.
 #[test]
 fn a_write_that_was_too_old_does_not_run_in_a_rebuilt_region() {
     for (folded, has_two_steps) in (90..110).flat_map(|it| [(it, false), (it, true)]) {
@@ -539,7 +563,7 @@ fn a_write_that_was_too_old_does_not_run_in_a_rebuilt_region() {
         mirror.crowd(1..=folded + 1);
         for holder in has_two_steps.then_some(&mirror).into_iter().chain([&leader]) {
             let (batches, through) = (holder.log.group.committed(), holder.log.length().batches);
-            snapshot = dedup_snapshot::extend(snapshot, through, batches, runs.iter()).unwrap();
+            snapshot = extend(snapshot, through, batches, runs.iter()).unwrap();
             assert_eq!(dedup_snapshot::reach(&snapshot), Some(through));
         }
         let horizon = 300 - leader.log.ids().clients;
@@ -555,31 +579,58 @@ fn a_write_that_was_too_old_does_not_run_in_a_rebuilt_region() {
 fn a_checkpoint_leaves_its_region_only_once_all_its_writes_are_folded() {
     let mut leader = StripeHarness::elected();
     let runs = leader.crowd(1..=120);
-    let checkpoint = leader.checkpoint_after(&runs[..100]);
-    assert_eq!(dedup_snapshot::last_batch(&checkpoint), Some(leader.log.length().batches));
-    for run in &runs[100..] {
-        assert_eq!(leader.log.take_folded_checkpoint(), None);
-        leader.log.on_placed(run);
-    }
-    assert_eq!(leader.log.take_folded_checkpoint(), Some(checkpoint));
-    assert_eq!(leader.log.take_folded_checkpoint(), None);
+    leader.checkpoint_after(&runs[..100]);
+    let last = leader.log.length().batches;
+    assert_eq!(leader.log.unfolded_checkpoint(), Some(last));
+    assert!(!leader.snapshot_through(&runs[..119]));
+    assert!(leader.snapshot_through(&runs));
+    assert_eq!(dedup_snapshot::reach(&leader.sent_with_a_rebase()), Some(last));
+    assert_eq!(leader.log.unfolded_checkpoint(), None);
+    assert!(leader.log.start_dedup_snapshot(last).is_none());
 }
 
-/// One of them has a checkpoint that came with a rebase, whose lost writes had crowded more names out.
-// Known issue: rebuilt-region-runs-a-too-old-write.
+/// One of them starts from a holder that was rebased while the region had writes that are now lost.
+/// Those had crowded more names out of the region's table.
 #[test]
-#[should_panic(expected = "it ran under the next leader")]
 fn a_rebuilt_regions_replicas_agree_on_what_is_too_old() {
-    let [mut first, mut second] = [(); 2].map(|()| StripeHarness::elected());
-    let (runs, _) = (first.crowd(1..=100), second.crowd(1..=100));
-    let (end, earlier) = (first.log.length(), first.checkpoint_after(&runs));
-    first.crowd(101..=120);
-    let later = first.checkpoint_after(&[]);
-    let horizon = 120 - first.log.ids().clients;
-    first.rebuild(end, &later);
-    second.rebuild(end, &earlier);
-    let (was_refused, ran) = (!first.runs_with_stamp(horizon), second.runs_with_stamp(horizon));
-    assert!(!(was_refused && ran), "it ran under the next leader");
+    for base in [60, 90, 100] {
+        let [mut first, mut second] = [(); 2].map(|()| StripeHarness::elected());
+        let (runs, _) = (first.crowd(1..=100), second.crowd(1..=100));
+        let (end, horizon) = (first.log.length(), 100 - first.log.ids().clients);
+        first.crowd(101..=120);
+        first.checkpoint_after(&runs);
+        first.snapshot_through(&runs[..base]);
+        first.checkpoint_after(&[]);
+        let batches = second.log.group.committed();
+        let [rebased, replayed] = [first.sent_with_a_rebase(), Bytes::new()]
+            .map(|old| extend(old, end.batches, batches, runs.iter()).unwrap());
+        for (replica, snapshot) in [(&mut first, rebased), (&mut second, replayed)] {
+            replica.rebuild(end, &snapshot);
+            assert!(!replica.runs_with_stamp(horizon), "it ran, with a base of {base}");
+            assert!(replica.runs_with_stamp(horizon + 1), "it was refused, with a base of {base}");
+        }
+    }
+}
+
+#[test]
+fn a_restart_in_a_long_cut_begins_from_the_latest_checkpoint_and_keeps_the_folded_one() {
+    let mut leader = StripeHarness::elected();
+    let runs = leader.crowd(1..=120);
+    leader.snapshot_through(&runs[..50]);
+    let folded = leader.sent_with_a_rebase();
+    leader.checkpoint_after(&runs[..50]);
+    assert_eq!(leader.sent_with_a_rebase(), folded, "it is usually folded in a moment");
+    leader.checkpoint_after(&[]);
+    let (length, ids) = (leader.log.length(), leader.log.ids());
+
+    leader.log = StripeLog::new(leader.log.group, &support::cluster(1));
+    assert_eq!(leader.log.unfolded_checkpoint(), Some(length.batches));
+    assert_eq!((leader.log.length(), leader.log.ids()), (length, ids));
+    let saved = leader.sent_with_a_rebase();
+    leader.checkpoint_after(&[]);
+    assert!(saved.starts_with(&folded) && leader.sent_with_a_rebase() == saved);
+    assert!(leader.snapshot_through(&runs));
+    assert!(leader.sent_with_a_rebase().len() < saved.len());
 }
 
 /// The region was put back after its snapshot, and gave the same numbers to other batches.
@@ -593,7 +644,7 @@ fn a_dedup_snapshot_keeps_no_id_of_a_batch_that_was_replaced() {
     kept.send_first(Ack::Global, 8);
     kept.commit();
     let (batches, end) = (kept.log.group.committed(), kept.log.length());
-    let snapshot = dedup_snapshot::extend(snapshot, end.batches, batches, [].iter()).unwrap();
+    let snapshot = extend(snapshot, end.batches, batches, [].iter()).unwrap();
     kept.rebuild(end, &snapshot);
     for (client, writes) in [(1, 1), (0, 2)] {
         kept.next.client = client;
@@ -640,12 +691,12 @@ fn a_large_table_is_saved_a_little_at_a_time_while_writes_go_on() {
 
     // Another region gets the same table from either, once it has applied the later batches.
     let (batches, through) = (leader.log.group.committed(), leader.log.length().batches);
-    let mut builder = dedup_snapshot::DedupSnapshotBuilder::open(saved.clone(), through).unwrap();
+    let mut builder = DedupSnapshotBuilder::open(saved.clone(), through, IDS_KEPT_FOR).unwrap();
     let reading = (1..).find(|_| builder.advance(batches, 2_000).unwrap()).unwrap();
     let (writing, built) =
         (1..).find_map(|step| Some((step, builder.finish(runs.iter(), 2_000)?))).unwrap();
     assert!(reading.min(writing) > saved.len() / 4_000, "{reading} steps, and then {writing}");
-    assert_eq!(Some(built), dedup_snapshot::extend(whole, through, batches, [].iter()));
+    assert_eq!(Some(built), extend(whole, through, batches, [].iter()));
 }
 
 /// The first may be lost with its leader, and then a copy of the second could run elsewhere. So the
@@ -834,7 +885,8 @@ fn a_checkpoint_keeps_the_blocks_that_unfolded_batches_follow() {
         leader.commit();
     }
     let last = leader.log.length().batches.0;
-    leader.log.checkpoint(&mut leader.disk);
+    // Only the second that is not folded is saved.
+    (0..2).for_each(|_| drop(leader.log.checkpoint(&mut leader.disk)));
     let restarted = StripeLog::new(leader.log.group, &support::cluster(1));
     let kept = Vec::from_iter(restarted.prerequisites().iter().map(|it| (it.batch.0, it.block)));
     assert_eq!(kept, [(last - 1, block(7, 9)), (last, block(3, 12))]);

@@ -1,22 +1,22 @@
-//! A copy of a stripe's checkpoint that other regions keep, so that resends are still recognised
-//! after the stripe's region has been destroyed and rebuilt.
+//! A stripe's dedup table as of a folded batch. Other regions keep one, so that resends are still
+//! recognised after the stripe's region has been destroyed and rebuilt.
 //!
-//! A snapshot covers only the part of the log that was folded when it was made. Every later epoch
-//! includes that part, so a snapshot is never rolled back. Any replica that holds the later batches
-//! and their positions can bring it up to date.
+//! Every later epoch includes the folded batches, so a snapshot is never rolled back. Any replica that
+//! holds the later batches and their positions can bring it up to date. **Its table is the one that a
+//! replay of the folded log gives,** so all holders have forgotten just the names that the region had.
+//! With any other table, a write that was told `too_old` could run.
 //!
-//! Its table also has the writes that were not yet folded. While those are the holder's too, **it goes on
-//! from that very table,** and so forgets the names that the region did. Undoing and replaying them would
-//! forget others, and a write that was told `too_old` could run. So a region sends a snapshot only once those
-//! writes are folded, and a holder keeps it only if it has them. One that comes with a rebase cannot wait.
+//! A snapshot that release 0.3.0 made also has writes that were not yet folded. While those are the
+//! holder's too, it goes on from that very table. Otherwise it undoes them.
 
 use std::cmp::min_by_key;
+use std::time::Duration;
 
 use bytes::{Buf, Bytes};
 use meridian_model::{BatchNumber, codec};
 use meridian_protocol::UnpackedBatch;
 use meridian_protocol::records::{BatchRun, StripeLength};
-use meridian_replication::{CommittedTape, DedupResult, IDS_KEPT_FOR, TableDecoder};
+use meridian_replication::{CommittedTape, DedupResult, TableDecoder};
 
 use super::StripeState;
 use super::locator::{WriteLocation, WriteLocator};
@@ -30,27 +30,8 @@ pub fn reach(snapshot: &[u8]) -> Option<BatchNumber> {
     Some(codec::decode_prefix::<StripeLength>(snapshot).ok()?.batches)
 }
 
-/// The last batch whose writes are in the snapshot's table; `None` if it is malformed.
-pub fn last_batch(snapshot: &[u8]) -> Option<BatchNumber> {
-    let (_, length) = codec::decode_prefix::<(StripeLength, StripeLength)>(snapshot).ok()?;
-    Some(length.batches)
-}
-
-/// Extends the snapshot to cover the batches through `through`, which must be folded, with the
-/// positions that `runs` give them. `None` if a batch is missing or the snapshot is malformed.
-pub fn extend<'a>(
-    snapshot: Bytes,
-    through: BatchNumber,
-    batches: CommittedTape<'_>,
-    runs: impl Iterator<Item = &'a BatchRun>,
-) -> Option<Bytes> {
-    let mut builder = DedupSnapshotBuilder::open(snapshot, through)?;
-    builder.advance(batches, u64::MAX)?;
-    builder.finish(runs, usize::MAX)
-}
-
-/// Does what [`extend`] does, incrementally. Neither a large table nor seconds of a busy log fit in
-/// one tick.
+/// Extends a snapshot to cover the batches through `through`, which must be folded. It works
+/// incrementally, since neither a large table nor seconds of a busy log fit in one tick.
 pub struct DedupSnapshotBuilder {
     state: StripeState,
     /// The holder's batches after the old snapshot's reach, until they have been compared with its own.
@@ -62,11 +43,12 @@ pub struct DedupSnapshotBuilder {
     unread: Option<(TableDecoder<WriteLocation>, Bytes)>,
     /// Once all the batches have been applied.
     locator: Option<WriteLocator>,
+    ids_kept_for: Duration,
     pub through: BatchNumber,
 }
 
 impl DedupSnapshotBuilder {
-    pub fn open(snapshot: Bytes, through: BatchNumber) -> Option<Self> {
+    pub fn open(snapshot: Bytes, through: BatchNumber, ids_kept_for: Duration) -> Option<Self> {
         let (mut state, mut unread) = (StripeState::default(), None);
         if !snapshot.is_empty() {
             let rest = &mut &snapshot[..];
@@ -76,7 +58,23 @@ impl DedupSnapshotBuilder {
         }
         let compared = Some(StripeState { length: state.folded, ..StripeState::default() });
         let end = (through <= state.folded.batches).then_some(state.folded);
-        Some(Self { state, compared, end, unread, locator: None, through })
+        Some(Self { state, compared, end, unread, locator: None, ids_kept_for, through })
+    }
+
+    /// For a checkpoint of the replica's own committed batches, which ends no later than `through`.
+    pub(super) fn of_own_log(self) -> Self {
+        Self { compared: None, end: None, ..self }
+    }
+
+    /// Does all the work at once, with the positions that `runs` give. `None` if a batch is missing
+    /// or the snapshot is malformed.
+    pub fn build<'a>(
+        mut self,
+        batches: CommittedTape<'_>,
+        runs: impl Iterator<Item = &'a BatchRun>,
+    ) -> Option<Bytes> {
+        self.advance(batches, u64::MAX)?;
+        self.finish(runs, usize::MAX)
     }
 
     /// Reads about `bytes` of batches, and returns whether it now knows where the replay begins.
@@ -89,7 +87,7 @@ impl DedupSnapshotBuilder {
             if own.length.bytes >= enough {
                 return false;
             }
-            own.apply((&batch, &UnpackedBatch::of(&batch)), IDS_KEPT_FOR, |_, _, _, _| ());
+            own.apply((&batch, &UnpackedBatch::of(&batch)), self.ids_kept_for, |_, _, _, _| ());
             self.end = self.end.or((own.length.batches == self.through).then_some(own.length));
         }
         // One leader proposes only one sequence of batches.
@@ -115,7 +113,7 @@ impl DedupSnapshotBuilder {
             let read = unread.len() - rest.len();
             unread.advance(read);
             let Some(table) = table else { return Some(false) };
-            self.state.prerequisites = codec::decode(unread).ok()?;
+            self.state.prerequisites = codec::decode_prefix(unread).ok()?;
             (self.state.dedup, self.unread) = (table, None);
         }
         let enough = self.state.length.bytes.saturating_add(bytes);
@@ -123,7 +121,7 @@ impl DedupSnapshotBuilder {
             let batch = batches.get(self.state.length.batches.next())?;
             self.state.apply(
                 (&batch, &UnpackedBatch::of(&batch)),
-                IDS_KEPT_FOR,
+                self.ids_kept_for,
                 |dedup, time, key, location| {
                     if matches!(dedup.lookup(key), DedupResult::New | DedupResult::TooOld) {
                         dedup.insert(time, key, location);
@@ -161,6 +159,7 @@ pub(super) fn open(snapshot: &[u8]) -> Option<StripeState> {
     let mut state =
         if snapshot.is_empty() { StripeState::default() } else { codec::decode(snapshot).ok()? };
     state.length = state.folded;
+    (state.prerequisites, state.latest) = Default::default();
     state.dedup.undo(is_after(state.folded));
     Some(state)
 }

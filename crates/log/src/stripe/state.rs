@@ -5,6 +5,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use meridian_model::api::IdempotencyKey;
+use meridian_model::codec::Trailing;
 use meridian_model::{BatchNumber, Changes, LogTime, StripeOffset, codec};
 use meridian_protocol::records::{BatchId, BatchRecord, StripeLength};
 use meridian_protocol::{UnpackedBatch, WriteSlice};
@@ -28,6 +29,8 @@ pub(crate) struct StripeState {
     pub(super) measured: LogTime,
     pub(super) dedup: WriteIds,
     pub(super) prerequisites: Prerequisites,
+    /// Only a tape's checkpoint has this, from edition 3 on: see [`super::checkpoints`].
+    pub(super) latest: Trailing<Bytes>,
     #[serde(skip)]
     pub(super) saving: Option<SaveProgress>,
 }
@@ -87,7 +90,7 @@ impl StripeState {
     /// Replaces offsets in the dedup table with positions, and then encodes the state. Each call does
     /// about so many `bytes` of that, and batches may be applied between calls.
     pub(super) fn save(&mut self, locator: &WriteLocator, bytes: usize) -> Option<SavedState> {
-        let Self { folded, length, time, measured, dedup, prerequisites, saving } = self;
+        let Self { folded, length, time, measured, dedup, prerequisites, saving, .. } = self;
         let SaveProgress { pass, placed, through, has_gaps } =
             saving.get_or_insert_with(|| SaveProgress {
                 pass: Some(dedup.start_pass()),

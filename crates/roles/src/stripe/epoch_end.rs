@@ -5,7 +5,7 @@
 //!
 //! **A mirror's dedup snapshot is never older than its first batch,** so it can always be brought
 //! up to the end of an epoch. Usually the origin has sent a newer one before the batches are
-//! trimmed.
+//! trimmed. The checkpoint of the replica's own tape is a dedup snapshot too, and is made likewise.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -69,6 +69,7 @@ impl StripeReplica {
         } else {
             batches.log.enter_next_epoch(log.next().epoch, now, &mut self.disk);
             batches.publisher.retarget(batches.own_tape());
+            self.transition.builders.remove(&log.region);
             self.backfill.start_again();
             self.comparison.has_other_batches = false;
             // The feed so far names batches that are now gone.
@@ -92,11 +93,11 @@ impl StripeReplica {
             && self.transition.end_before(log).map_or(is_rebuilt, starts_epoch)
     }
 
-    /// The leader leaves its checkpoint with every replica in the other regions, once it is folded.
-    pub(super) fn send_dedup_snapshot(&mut self, effects: &mut Vec<Effect>) {
-        let Some(snapshot) = self.batches.log.take_folded_checkpoint() else { return };
-        if self.batches.log.group.leading().is_some() && snapshot.len() <= DEDUP_SNAPSHOT_BYTES {
-            let log = self.batches.origin(self.me.region());
+    /// The leader leaves its tape's checkpoint with every replica in the other regions.
+    fn send_dedup_snapshot(&self, effects: &mut Vec<Effect>) {
+        let (group, log) = (&self.batches.log.group, self.batches.origin(self.me.region()));
+        let snapshot = group.saved_state();
+        if group.leading().is_some() && snapshot.len() <= DEDUP_SNAPSHOT_BYTES {
             for peer in self.remote_replicas().filter(|peer| self.may_talk_to(*peer)) {
                 effects.send(peer, Message::DedupSnapshot(log, snapshot.clone()));
             }
@@ -106,9 +107,7 @@ impl StripeReplica {
     pub(super) fn on_dedup_snapshot(&mut self, now: Instant, log: Origin, snapshot: Bytes) {
         let Some(reach) = dedup_snapshot::reach(&snapshot) else { return };
         if let Some(Some(mirror)) = self.batches.mirrors.get_mut(log.region.index()) {
-            if Some(reach) > dedup_snapshot::reach(&snapshot_in(&mirror.tape))
-                && dedup_snapshot::last_batch(&snapshot) <= Some(mirror.tape.head().into())
-            {
+            if Some(reach) > dedup_snapshot::reach(&snapshot_in(&mirror.tape)) {
                 mirror.tape.set_checkpoint(reach.into(), snapshot, &mut self.disk);
             }
         } else if let Some(epoch_end) = self.unfetched() {
@@ -119,45 +118,66 @@ impl StripeReplica {
         }
     }
 
-    /// The last batch that another region's dedup snapshot covers.
+    /// The last batch whose positions are in a region's dedup snapshot.
     pub(super) fn dedup_snapshot_reach(&self, region: Region) -> Option<BatchNumber> {
-        let mirror = self.batches.mirrors[region.index()].as_ref()?;
-        dedup_snapshot::reach(&snapshot_in(&mirror.tape))
+        match &self.batches.mirrors[region.index()] {
+            Some(mirror) => dedup_snapshot::reach(&snapshot_in(&mirror.tape)),
+            None => self.batches.log.checkpoints_reach(),
+        }
+    }
+
+    /// `None` if the region's snapshot reaches `through`, which this replica has fed.
+    fn builder(&self, region: Region, through: BatchNumber) -> Option<DedupSnapshotBuilder> {
+        let Some(mirror) = &self.batches.mirrors[region.index()] else {
+            return self.batches.log.start_dedup_snapshot(through);
+        };
+        let old = Some(snapshot_in(&mirror.tape));
+        let old = old.filter(|old| dedup_snapshot::reach(old) < Some(through))?;
+        DedupSnapshotBuilder::open(old, through, self.budget.ids_kept_for)
     }
 
     /// Brings another region's dedup snapshot up to `through`, which this replica has fed.
     pub(super) fn extend_dedup_snapshot(&mut self, region: Region, through: BatchNumber) {
-        let Some(mirror) = &mut self.batches.mirrors[region.index()] else { return };
-        let (old, runs) = (snapshot_in(&mirror.tape), self.trim_points.runs(self.fed.fold, region));
-        if dedup_snapshot::reach(&old) < Some(through)
-            && let Some(new) = dedup_snapshot::extend(old, through, mirror.tape.committed(), runs)
+        let runs = self.trim_points.runs(self.fed.fold, region);
+        if let Some(builder) = self.builder(region, through)
+            && let Some(mirror) = &mut self.batches.mirrors[region.index()]
+            && let Some(new) = builder.build(mirror.tape.committed(), runs)
         {
             mirror.tape.set_checkpoint(through.into(), new, &mut self.disk);
         }
     }
 
-    /// Like [`Self::extend_dedup_snapshot`], over the ticks to come. A rejoining region cannot send
-    /// its own, and a backlog's worth at once would stop the screens of all three lanes together.
+    /// The same for any region, over the ticks to come. A rejoining region has no recent snapshot to
+    /// send, and a backlog's worth at once would stop the screens of all three lanes together.
     pub(super) fn start_dedup_snapshot(&mut self, region: Region, through: BatchNumber) {
-        let Some(mirror) = &self.batches.mirrors[region.index()] else { return };
-        let (old, builders) = (snapshot_in(&mirror.tape), &mut self.transition.builders);
-        if dedup_snapshot::reach(&old) < Some(through) && !builders.contains_key(&region) {
-            builders.extend(DedupSnapshotBuilder::open(old, through).map(|it| (region, it)));
+        if !self.is_building(region) {
+            let builder = self.builder(region, through);
+            self.transition.builders.extend(builder.map(|it| (region, it)));
         }
     }
 
+    pub(super) fn is_building(&self, region: Region) -> bool {
+        self.transition.builders.contains_key(&region)
+    }
+
     /// Does one tick's work on the snapshots being built. Returns whether there is more.
-    pub(super) fn advance_dedup_snapshots(&mut self) -> bool {
+    pub(super) fn advance_dedup_snapshots(&mut self, effects: &mut Vec<Effect>) -> bool {
         let Some((region, mut builder)) = self.transition.builders.pop_first() else {
             return false;
         };
-        let mirror = self.batches.mirrors[region.index()].as_mut().expect("it is another region");
         let (through, bytes) = (builder.through, self.budget.tail_bytes as u64 / BUILD_FRACTION);
-        let is_wanted = dedup_snapshot::reach(&snapshot_in(&mirror.tape)) < Some(through);
-        let is_read = is_wanted.then(|| builder.advance(mirror.tape.committed(), bytes)).flatten();
+        let is_wanted =
+            region == self.me.region() || self.dedup_snapshot_reach(region) < Some(through);
+        let is_read = is_wanted.then(|| builder.advance(self.batches.of(region), bytes)).flatten();
         let runs = self.trim_points.runs(self.fed.fold, region);
         match is_read.map(|it| it.then(|| builder.finish(runs, bytes as usize)).flatten()) {
-            Some(Some(new)) => mirror.tape.set_checkpoint(through.into(), new, &mut self.disk),
+            Some(Some(new)) => {
+                if let Some(mirror) = &mut self.batches.mirrors[region.index()] {
+                    mirror.tape.set_checkpoint(through.into(), new, &mut self.disk);
+                } else if self.batches.log.set_dedup_snapshot(through, new, &mut self.disk) {
+                    self.send_dedup_snapshot(effects);
+                }
+            }
             Some(None) => drop(self.transition.builders.insert(region, builder)),
             None => {}
         }

@@ -214,9 +214,20 @@ impl StripeReplica {
         // A backlog that is held waits for a checkpoint, as writes do that are refused.
         let log =
             if self.intake.holds_backlog { log.max(self.budget.refuse_bytes + 1) } else { log };
+        // A checkpoint that ends forgets runs, which a snapshot of the one before might still need.
+        // So the two are never made at once.
+        let home = self.me.region();
+        if let Some(last) = self.batches.log.unfolded_checkpoint()
+            && last <= self.trim_points.fed(home)
+            && self.trim_points.saving.is_none()
+        {
+            self.start_dedup_snapshot(home, last);
+        }
+        let is_idle = !self.is_building(home);
         let TrimPoints { saving, trimming, batches, .. } = &mut self.trim_points;
         if saving.is_none()
             && trimming.is_none()
+            && is_idle
             && self.checkpoint_schedule.is_due(now, &self.budget, log, checkpoint)
         {
             *saving = Some(TrimPoint { fold: self.fed.fold, batches: batches.clone() });
@@ -228,8 +239,7 @@ impl StripeReplica {
         {
             self.on_checkpoint(now, point, saved.len(), effects);
         }
-        self.send_dedup_snapshot(effects);
-        let is_building = self.advance_dedup_snapshots();
+        let is_building = self.advance_dedup_snapshots(effects);
         if let Some(point) = self.trim_points.trimming.take_if(|_| !is_building) {
             self.trim(point);
         }

@@ -4,7 +4,10 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use meridian_model::api::{Call, IdempotencyKey};
-use meridian_model::{Decline, Key, LogExtent, Outcome, Region, RequestId, Value};
+use meridian_model::{Decline, Key, LogExtent, Outcome, Peer, Region, RequestId, Value};
+use meridian_protocol::disk::TapeId;
+use meridian_protocol::records::{self, StripeLength};
+use meridian_protocol::{Message, TapeMessage};
 
 use super::{OperationId, Oracle, idempotency_key_of};
 
@@ -48,6 +51,28 @@ impl Oracle {
     pub(super) fn check_stamp(&self, key: &IdempotencyKey) {
         let is_past = key.stamp.is_none_or(|stamp| stamp.extent.position <= self.head());
         assert!(is_past, "a stamp from the future was logged: {key:?}");
+    }
+
+    /// A rebuilt region may start from any dedup table that has left it. One with writes that were
+    /// then lost would have forgotten other names than the rest.
+    pub(crate) fn check_table(&self, from: Peer, to: Peer, message: &Message) {
+        let (
+            Peer::Stripe { stripe, .. },
+            Message::DedupSnapshot(log, table)
+            | Message::Tape(
+                TapeId::Batches(log),
+                TapeMessage::Rebase { checkpoint: Some((_, table)), .. },
+            ),
+        ) = (from, message)
+        else {
+            return;
+        };
+        let (_, length): (StripeLength, StripeLength) = records::read_prefix(table);
+        let is_folded = length.batches <= self.log.length(log.region, stripe).batches;
+        assert!(
+            is_folded || from.region() == to.region() || self.is_off,
+            "{from} sends {to} a dedup table of {log:?} with batches that are not folded"
+        );
     }
 
     /// Whether a table that forgets within seconds may have forgotten something that covers this id.

@@ -182,6 +182,7 @@ impl World {
         if matches!(message, Message::FetchDedupSnapshot(log) if self.oracle.is_open(log)) {
             self.coverage.note("recovery: positions fetched");
         }
+        self.oracle.check_table(self.processes[pid].peer, to, &message);
         if matches!(message, Message::Cancel(_)) {
             self.coverage.note("query: costly one cancelled");
         }
