@@ -23,6 +23,14 @@ These were written after 3f7af937, and then weakened:
 - `test_closed_regions.py` no longer limits how many sends follow the one that is served.
 - The Kafka fault test keeps its faults and limits, but its expected states now come from the Python library's own `apply`. Its move to Kafka 4.2.2 is sound, since [the broker's bug](bugs/kafka-leaves-a-transaction-open.md) was shown without our code.
 
+### Put back since
+
+- **The lost batch.** A second model ran the old story, and agrees. The oracle kept the lost block as final, so it took all of west's new blocks for a fork, and objected when a hub abroad copied one.
+  It now forgets the blocks that no disk has, and keeps the batches that are in flight. The old story passes with every check on, under its old name, and the unsealed one is beside it.
+- **`test_shedding.py`** has its refusal for another resource again, and fails at the first wrong mark. A try is repeated only if the client sent a call twice, or had no time left.
+- **`test_closed_regions.py`** has its exact counts again. A run with other counts fails, unless it had a silence after which a client may rightly resend; it is then made again, until one is exact.
+- **The Kafka fault test** works out its expected states itself.
+
 ## Tests that are as strict
 
 - `one_shared_core_serves_four_fifths…` was an expected failure, and was given callers that heed the level. After this reading, its old workload came back as a second test, which serves 81% against a limit of 80.

@@ -101,6 +101,23 @@ def exact(values: Json) -> Json:
     return {name: repr(value) for name, value in values.items()}
 
 
+def apply(write: Change, attributes: Json, marks: dict[str, int]) -> None:
+    """The guide's rule for late writes. It is written out, so that no library checks itself."""
+    if write.removed:
+        attributes.clear()
+        marks.clear()
+    mark = write.set_as_of if write.as_of is None else write.as_of
+    for name, value in write.set.items():
+        if write.as_of is not None and name in marks and write.as_of < marks[name]:
+            continue
+        attributes.pop(name, None)
+        marks.pop(name, None)
+        if value is not None:
+            attributes[name] = value
+        if mark is not None:
+            marks[name] = mark
+
+
 def expected(
     initial: Json, writes: list[tuple[Entry, Change]], snapshot_at: int, is_state: bool
 ) -> list[Any]:
@@ -108,12 +125,12 @@ def expected(
     attributes = dict(initial)
     marks: dict[str, int] = {}
     for _, write in itertools.takewhile(lambda it: it[0].position <= snapshot_at, writes):
-        write.apply(attributes, marks)
+        apply(write, attributes, marks)
     shown_marks = {} if is_state else dict(marks)
     shown = exact(dict.fromkeys(shown_marks) | attributes)
     records: list[Any] = [("snapshot", snapshot_at, shown, shown_marks)] if shown else []
     for entry, write in (it for it in writes if it[0].position > snapshot_at):
-        write.apply(attributes, marks)
+        apply(write, attributes, marks)
         provenance = "write", entry.position, entry.time, entry.origin, entry.id
         if not is_state:
             rule = write.removed, write.as_of, write.set_as_of

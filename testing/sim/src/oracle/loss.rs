@@ -43,6 +43,20 @@ impl Oracle {
 
     /// Whatever is left of the region's log on these disks is still final. The rest never happened.
     pub(crate) fn restored(&mut self, region: Region, disks: &[(Peer, RecoveredDisk)]) {
+        self.blocks_restored(region, disks);
+        let origin = self.log.origin(region);
+        for stripe in self.cluster().stripes() {
+            let batches = (TapeId::Batches(origin), Some(stripe));
+            let left = self.last_left(batches, disks);
+            let folded = self.log.length(region, stripe).batches;
+            assert!(left >= folded.into(), "the last copy is gone: {batches:?}");
+            self.records.forget_after(batches, left);
+            self.forget_writes(region, stripe, left);
+        }
+    }
+
+    /// The same, for its blocks alone.
+    pub(crate) fn blocks_restored(&mut self, region: Region, disks: &[(Peer, RecoveredDisk)]) {
         let origin = self.log.origin(region);
         let blocks = (TapeId::Blocks(origin), None);
         let left = self.last_left(blocks, disks);
@@ -55,14 +69,6 @@ impl Oracle {
         self.sealed.retain(|(home, _), _| *home != region);
         for block in (1..=left.0).filter_map(|at| self.records.get::<Block>(blocks, Index(at))) {
             self.sealed.extend(block.growth.iter().map(|it| ((region, it.stripe), it.to.batches)));
-        }
-        for stripe in self.cluster().stripes() {
-            let batches = (TapeId::Batches(origin), Some(stripe));
-            let left = self.last_left(batches, disks);
-            let folded = self.log.length(region, stripe).batches;
-            assert!(left >= folded.into(), "the last copy is gone: {batches:?}");
-            self.records.forget_after(batches, left);
-            self.forget_writes(region, stripe, left);
         }
     }
 

@@ -141,6 +141,16 @@ fn a_region_acks_nothing_while_an_absent_holders_tail_could_yet_be_folded_instea
 /// Every holder answers the comparison. A batch of the lost branch is still on its way to them.
 #[test]
 fn nor_while_a_lost_batch_could_yet_arrive() {
+    lose_a_batch_in_flight(|_| false);
+}
+
+/// The sequencer does not hear of the batch, so the lost branch has no block.
+#[test]
+fn nor_while_a_lost_batch_that_was_never_sealed_could_yet_arrive() {
+    lose_a_batch_in_flight(|it| matches!(it, Message::StripeReport(_)));
+}
+
+fn lose_a_batch_in_flight(is_dropped: fn(&Message) -> bool) {
     for is_declared in [false, true] {
         story(SimPlan::demo, async move |sim| {
             let west = peers(sim, WEST);
@@ -150,11 +160,9 @@ fn nor_while_a_lost_batch_could_yet_arrive() {
                 (peer, if is_declared { disk.declared(&mut sim.rng()) } else { disk })
             };
             let snapshots = back_up(sim, &west).into_iter().map(declare);
-            // The sequencer does not hear of the batch, so the lost branch has no block.
-            let is_report = |it: &Message| matches!(it, Message::StripeReport(_));
-            west.iter().for_each(|peer| sim.world().drop_messages(*peer, is_report));
-            let unsealed = serial_write(shipment(100), 100, None, Ack::Global);
-            assert_eq!(call(sim, WEST, unsealed, None).await, Err(Code::Unknown));
+            west.iter().for_each(|peer| sim.world().drop_messages(*peer, is_dropped));
+            let held_back = serial_write(shipment(100), 100, None, Ack::Global);
+            assert_eq!(call(sim, WEST, held_back, None).await, Err(Code::Unknown));
             let lost =
                 stripes(west.clone()).into_iter().map(|it| (it, sim.world().own_batches(it)));
             let lost = Vec::from_iter(lost);
@@ -164,6 +172,7 @@ fn nor_while_a_lost_batch_could_yet_arrive() {
             for (peer, disk) in snapshots {
                 sim.world().swap_disk(peer, disk);
             }
+            sim.world().restored_with_batches_in_flight(WEST);
             sim.world().allow_fork(WEST);
             west.iter().for_each(|peer| sim.world().restart(*peer));
             let ack = sim.ask(sim.plan.cluster.gateways(WEST)[0], regional(200), LONG).await;

@@ -194,6 +194,12 @@ impl World {
         self.oracle.restored(region, &self.disks());
     }
 
+    /// The same, while its lost batches are still on their way to other regions, and so stay final.
+    #[cfg(test)]
+    pub(crate) fn restored_with_batches_in_flight(&mut self, region: Region) {
+        self.oracle.blocks_restored(region, &self.disks());
+    }
+
     /// The same, while these holders are away. What only they have is lost too, unless it is folded.
     #[cfg(test)]
     pub(crate) fn restored_without(&mut self, region: Region, absent: &[Peer]) {
