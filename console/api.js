@@ -80,6 +80,8 @@ async function send(path, body) {
     headers,
     body: body && JSON.stringify(body),
     signal: AbortSignal.timeout(PATIENCE_MS),
+  }).catch((cause) => {
+    throw new Error('the node that serves this page did not answer', { cause });
   });
   if (response.ok) return response;
   const text = await response.text();

@@ -7,7 +7,9 @@ import { counted, exactly, h, show } from './dom.js';
 import { homeRegion, stalenessNote } from './panels.js';
 
 const PAGE = 2_000;
-const MOST_PAGES = 5;
+const MOST_HITS = 10_000;
+/** A history is read from its start, and only so many of its newest changes are kept. */
+const KEPT_CHANGES = 2_000;
 const SHOWN_CHANGES = 6;
 /** A search may have 32 terms, and these are enough to find few others. */
 const [MOST_CONDITIONS, MOST_WORDS] = [8, 4];
@@ -20,13 +22,14 @@ let lookups = 0;
 export async function inspect(entity, snapshot, overview) {
   const [home, { attributes }] = [homeRegion(overview), overview];
   const lookup = ++lookups;
-  const display = (...children) => lookup === lookups && show('entity', children);
+  const isWanted = () => lookup === lookups;
+  const display = (...children) => isWanted() && show('entity', children);
   display(h('p.empty', 'Asking…'));
   let subject, note;
   try {
     const read = { entities: [entity], ...snapshot };
     const answer = await (snapshot ? call : queryLatest)('v1/read', read);
-    subject = { entity, at: answer.position, state: answer.entities[entity], attributes };
+    subject = { entity, at: answer.position, state: answer.entities[entity], attributes, isWanted };
     note = stalenessNote(answer);
   } catch (error) {
     return display(h('p.empty.bad', error.message));
@@ -72,7 +75,9 @@ async function index({ entity, at, state, attributes }) {
   const text = words.slice(0, MOST_WORDS).join(' ').replace(/\b(AND|OR|NOT)\b/g, (word) => word.toLowerCase());
   if (where.length === 0 && !text) return unasked('It has no searchable attribute.');
 
-  const { items, isWhole } = await pages('v1/search', { where: Object.fromEntries(where), text, at }, 'entities');
+  const items = [];
+  const take = ({ entities }) => items.push(...entities) < MOST_HITS;
+  const isWhole = await pages('v1/search', { where: Object.fromEntries(where), text, at }, take);
   const isFound = items.includes(entity);
   if (!isFound && !isWhole) return unasked(`More than ${exactly(items.length)} entities match it.`);
   const others = `${isWhole ? '' : 'at least '}${counted(items.length - 1, 'other')}`;
@@ -81,9 +86,25 @@ async function index({ entity, at, state, attributes }) {
     list(text ? [...where, ['with the words', text]] : where));
 }
 
-async function archive({ entity, at, state }) {
-  const { items, isWhole } = await pages('v1/history', { entity, at }, 'changes');
-  if (items.length === 0) return unasked('It has never been written.');
+async function archive({ entity, at, state, isWanted }) {
+  const replayed = new Map();
+  // A write with an `as_of` may have lost to one that is past the retention, unless a later one cleared its mark.
+  const known = new Set();
+  let [items, first, count, knowsAll] = [[], undefined, 0, false];
+  await pages('v1/history', { entity, at }, ({ changes }) => {
+    first ??= changes[0];
+    for (const { set, remove, as_of, set_as_of } of changes) {
+      if (remove) replayed.clear();
+      knowsAll ||= remove || !first.forgotten;
+      for (const [name, value] of Object.entries(set ?? {})) {
+        if (!as_of) known.add(name);
+        if (!loses(as_of, replayed.get(name))) replayed.set(name, { value, as_of: as_of ?? set_as_of });
+      }
+    }
+    [items, count] = [items.concat(changes).slice(-KEPT_CHANGES), count + changes.length];
+    return isWanted();
+  });
+  if (count === 0) return unasked('It had not been written by this position.');
   const isImported = items[0].position === 1 && await wasImported(entity);
   const rows = items.toReversed().map(({ position, time, origin, set, remove, forgotten, as_of, set_as_of }) =>
     h('li',
@@ -97,29 +118,17 @@ async function archive({ entity, at, state }) {
   const changes = [
     h('ol.changes', rows),
     older.length > 0 && h('details', h('summary', counted(older.length, 'older change')), h('ol.changes', older)),
+    count > items.length && h('p.note', `To see the ${exactly(count - items.length)} before these, pick the oldest position.`),
   ];
-  if (!isWhole) return unasked(`Only its first ${counted(items.length, 'change')} were fetched`, changes);
 
-  const replayed = new Map();
-  // A write with an `as_of` may have lost to one that is past the retention, unless a later one cleared its mark.
-  const known = new Set();
-  let knowsAll = !items[0].forgotten;
-  for (const { set, remove, as_of, set_as_of } of items) {
-    if (remove) replayed.clear();
-    knowsAll ||= remove;
-    for (const [name, value] of Object.entries(set ?? {})) {
-      if (!as_of) known.add(name);
-      if (!loses(as_of, replayed.get(name))) replayed.set(name, { value, as_of: as_of ?? set_as_of });
-    }
-  }
   // The changes that set older values are past the retention.
-  const forgotten = items[0].forgotten ? items[0].position : -1;
+  const forgotten = first.forgotten ? first.position : -1;
   const kept = Object.keys(state).filter((name) => state[name].version > forgotten);
   const names = new Set([...replayed.keys(), ...kept]);
   const isHidden = (name) => !knowsAll && !known.has(name) && replayed.has(name)
     && (!Object.hasOwn(state, name) || loses(replayed.get(name).as_of, state[name]));
   const agrees = [...names].every((name) => isHidden(name) || holds(state, name, replayed.get(name)?.value ?? null));
-  return checked(agrees, h('p.note', `${counted(items.length, 'change')}, newest first`), changes);
+  return checked(agrees, h('p.note', `${counted(count, 'change')}, newest first`), changes);
 }
 
 /** Whether a write with this `as_of`, if it has one, leaves a cell as it is. */
@@ -145,15 +154,14 @@ async function stream({ entity, state }) {
     list(set));
 }
 
-async function pages(path, request, field) {
-  const items = [];
-  let page;
-  for (let count = 0; count < MOST_PAGES && page !== null; count += 1) {
+/** Gives each page to `take`, for as long as that wants more. Returns whether it had them all. */
+async function pages(path, request, take) {
+  for (let page; ;) {
     const answer = await call(path, { ...request, limit: PAGE, page });
-    items.push(...answer[field]);
+    const wantsMore = take(answer);
     page = answer.next_page;
+    if (page === null || !wantsMore) return page === null;
   }
-  return { items, isWhole: page === null };
 }
 
 function holds(state, name, value) {

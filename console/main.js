@@ -75,7 +75,7 @@ function loseContact(error) {
   element('lost').hidden = false;
   show('verdict', h('span.pill.bad', 'No contact'));
   show('lost',
-    h('b', `${overview?.served_by ?? 'This node'} does not answer`), ` (${error.message}). Still trying.`,
+    h('b', `${overview?.served_by ?? 'This node'} does not answer`), ` (${(error.cause ?? error).message}). Still trying.`,
     others.length > 0 && [' The console is also at', others.map(({ name, url }) => h('a', { href: url }, name))]);
 }
 
@@ -94,9 +94,15 @@ async function setFault(request) {
 function lookUp(entity, at = '') {
   lookup.elements.entity.value = entity;
   lookup.elements.at.value = at;
-  const digits = at.replaceAll(',', '').trim();
-  const past = /^\d+$/.test(digits) ? { at: Number(digits) } : { at_time: at.trim() };
-  inspect(entity, digits ? past : null, overview);
+  inspect(entity, snapshotAt(at.trim()), overview);
+}
+
+/** Reads a position or a time, either of which may be as the page shows it. The present is `null`. */
+function snapshotAt(text) {
+  if (/^(now)?$/i.test(text)) return null;
+  if (/^\d[\d,]*$/.test(text)) return { at: Number(text.replaceAll(',', '')) };
+  // The page leaves out a time's fraction, so that means the end of its second.
+  return { at_time: text.replace(/^(\S+) (\d\d:\d\d:\d\d) UTC$/, '$1T$2.999999Z') };
 }
 
 document.addEventListener('click', ({ target }) => {
@@ -123,7 +129,7 @@ lookup.elements.entity.addEventListener('input', () => {
 
 element('search').addEventListener('submit', (event) => {
   event.preventDefault();
-  search(event.target);
+  search();
 });
 
 element('sign-in').addEventListener('submit', (event) => {

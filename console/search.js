@@ -1,28 +1,34 @@
 // @ts-check
 // Finds entities by their indexed attributes and their words. Each hit opens in the inspector.
 
-import { call, queryLatest, typed } from './api.js';
+import { call, queryLatest, spelled, typed } from './api.js';
 import { counted, exactly, h, show } from './dom.js';
 import { stalenessNote } from './panels.js';
 
-/** @typedef {{keys: string[], position: number, page: string | null}} Hits */
+/** @typedef {{keys: string[], values: Record<string, Record<string, {value: unknown}>>, position: number, page: string | null}} Hits */
 
 const PAGE = 50;
+const BOUNDS = [['at_least', 'at least'], ['at_most', 'at most']];
 
 /** Counts searches, so that a slow answer cannot replace a later one's. */
 let searches = 0;
 /** @type {() => void} Fetches the next page of the search that is shown. */
 export let showMore = () => {};
 
-/** @param {{attributes: {indexed: string[], text: string[]}}} overview */
-export function showSearchFields({ attributes: { indexed, text } }) {
+/** @param {{attributes: {indexed: string[], text: string[], ordered?: string[]}}} overview */
+export function showSearchFields({ attributes: { indexed, text, ordered = [] } }) {
   const terms = new Map(fields().map(({ ariaLabel, value }) => [ariaLabel, value]));
   const focused = document.activeElement?.ariaLabel;
   show('conditions',
     indexed.map((name) =>
       h('input', { 'data-attribute': name, 'aria-label': `Search by ${name}`, placeholder: name, spellcheck: 'false' })),
     text.length > 0 && h('input', { 'aria-label': 'Search by words', placeholder: `words in ${text.join(', ')}` }),
-    indexed.length + text.length === 0 && h('span.note', 'Nothing is indexed. See meridian index add.'));
+    ordered.map((name) => BOUNDS.map(([bound, words]) =>
+      h('input', { 'data-attribute': name, 'data-bound': bound, 'aria-label': `${name} ${words}`, placeholder: `${name} ${words}` }))),
+    ordered.length > 0 && h('select', { 'aria-label': 'Sort' }, h('option', { value: '' }, 'unsorted'),
+      ordered.map((attribute) => [false, true].map((descending) =>
+        h('option', { value: JSON.stringify({ attribute, descending }) }, `${attribute}, ${descending ? 'falling' : 'rising'}`)))),
+    indexed.length + text.length + ordered.length === 0 && h('span.note', 'Nothing is indexed. See meridian index add.'));
   // When the indexes change, an element may be given to another attribute.
   for (const field of fields()) {
     const term = terms.get(field.ariaLabel) ?? '';
@@ -31,16 +37,25 @@ export function showSearchFields({ attributes: { indexed, text } }) {
   }
 }
 
-const fields = () => [...document.getElementById('conditions')?.querySelectorAll('input') ?? []];
+const fields = () => /** @type {HTMLInputElement[]} */ ([...document.querySelectorAll('#conditions :is(input, select)')]);
 
-/** @param {HTMLFormElement} form */
-export function search(form) {
-  const filled = [...form.querySelectorAll('input')].filter(({ value }) => value !== '');
-  const conditions = filled.filter(({ dataset }) => 'attribute' in dataset);
-  const where = Object.fromEntries(conditions.map(({ dataset, value }) => [dataset.attribute, typed(value)]));
-  const text = filled.find((field) => !conditions.includes(field))?.value;
+export function search() {
+  const [conditions, request] = [new Map(), { text: '', sort: undefined, limit: PAGE }];
+  const shown = new Set();
+  for (const { dataset: { attribute, bound }, value, localName } of fields().filter(({ value }) => value !== '')) {
+    if (localName === 'select') request.sort = JSON.parse(value);
+    else if (attribute === undefined) request.text = value;
+    else conditions.set(attribute, { ...conditions.get(attribute), [bound ?? 'equals']: typed(value) });
+    if (bound || localName === 'select') shown.add(attribute ?? JSON.parse(value).attribute);
+  }
+  if (/[<>]=?\s*-?\d/.test(request.text)) {
+    searches += 1;
+    return show('hits', h('p.bad', 'Words cannot be compared. Each ordered attribute has fields for its range: see meridian index add.'));
+  }
+  const where = Object.fromEntries([...conditions].map(([name, { equals, ...range }]) =>
+    [name, Object.keys(range).length === 0 ? equals : { ...range, any_of: equals === undefined ? undefined : [equals] }]));
   show('hits', h('p.note', 'Asking…'));
-  fetchPage({ where, text, limit: PAGE }, null);
+  fetchPage({ ...request, where, text: request.text || undefined, attributes: shown.size > 0 ? [...shown] : undefined }, null);
 }
 
 /**
@@ -54,7 +69,8 @@ async function fetchPage(request, note, earlier) {
   if (number !== searches) return;
   if (answer.error) return show('hits', earlier && listed(earlier, note), h('p.bad', answer.error.message));
   note ??= stalenessNote(answer);
-  const hits = { keys: [...earlier?.keys ?? [], ...answer.entities], position: answer.position, page: answer.next_page };
+  const [keys, values] = [[...earlier?.keys ?? [], ...answer.entities], { ...earlier?.values, ...answer.values }];
+  const hits = { keys, values, position: answer.position, page: answer.next_page };
   showMore = () => fetchPage({ ...request, page: hits.page }, note, hits);
   show('hits', listed(hits, note));
 }
@@ -63,11 +79,13 @@ async function fetchPage(request, note, earlier) {
  * @param {Hits} hits
  * @param {Node | null} note
  */
-function listed({ keys, position, page }, note) {
+function listed({ keys, values, position, page }, note) {
+  const cells = (/** @type {string} */ key) => Object.entries(Object.hasOwn(values, key) ? values[key] : {})
+    .map(([name, { value }]) => h('p.note', `${name}: ${spelled(value)}`));
   return [
     note?.cloneNode(true),
     h('p.note', `${page ? 'The first ' : ''}${counted(keys.length, 'hit')} at ${exactly(position)}`),
-    h('ul.hits', keys.map((key) => h('li', h('button.link', { 'data-entity': key, title: key }, key)))),
+    h('ul.hits', keys.map((key) => h('li', h('button.link', { 'data-entity': key, title: key }, key), cells(key)))),
     page && h('button', { 'data-more': true }, 'More'),
   ];
 }

@@ -2,6 +2,7 @@
 
 import re
 import threading
+from functools import partial
 from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
 
 import httpx
@@ -9,7 +10,7 @@ import pytest
 from meridian import update
 from playwright.sync_api import expect
 
-from harness import Cluster, eventually, settled
+from harness import PATIENCE, Cluster, eventually, settled
 
 SOME = re.compile(r"^[1-9]")
 LAST_DIGITS = re.compile(r"^…\d{3},\d{3}$")
@@ -159,6 +160,59 @@ def test_the_stores_agree_on_an_entity_whose_last_write_lost(tmp_path, page):
         expect(page.locator("[data-view=archive] .pill")).to_have_text("differs")
 
 
+def test_a_long_history_shows_its_newest_changes_and_leads_to_the_rest(tmp_path, page):
+    with Cluster.alone(tmp_path) as node, node.client() as client:
+        before = client.write(update("other").set(n=0))
+        for start in range(0, 11_000, 1_000):
+            *_, last = client.write_many([update("s/1").set(n=start + it) for it in range(1_000)])
+        visit(page, node.url())
+        look_up(page, "s/1", "now")
+        archive = page.locator("[data-view=archive]")
+        expect(archive).to_contain_text("11,000 changes, newest first")
+        expect(archive.locator(".pill")).to_have_text("agrees")
+        expect(archive.locator("dd").first).to_have_text("10999")
+
+        look_up(page, "s/1", archive.locator("time").first.inner_text().partition(",")[0])
+        expect(page.locator(".view .pill").first).to_have_text(f"at {last:,}")
+        archive.locator("summary").click()
+        archive.locator("button").last.click()
+        expect(archive.locator("dd").first).to_have_text("9000")
+        look_up(page, "s/1", before)
+        expect(archive).to_contain_text("It had not been written by this position")
+
+
+def test_hits_are_narrowed_by_a_range_and_sorted_and_long_values_are_whole(tmp_path, page):
+    attributes = "--indexed status --ordered pallets --text description"
+    with Cluster.alone(tmp_path, attributes=attributes) as node, node.client() as client:
+        long = {"name" * 20: "value" * 40, "n": 2**63 - 1}
+        client.write_many([update(f"s/{it}").set(long, pallets=10 * it) for it in range(1, 6)])
+        page.set_viewport_size({"width": 1280, "height": 800})
+        visit(page, node.url())
+        page.get_by_label("pallets at least").fill("20")
+        page.get_by_label("pallets at most").fill("40")
+        page.get_by_label("Sort").select_option(label="pallets, falling")
+        search(page)
+        expect(page.locator(".hits li")).to_have_text([f"s/{n}pallets: {n}0" for n in (4, 3, 2)])
+
+        page.locator(".hits button").first.click()
+        expect(page.locator("[data-view=kv] dd")).to_have_count(3)
+        are_cut = "all => all.some(it => it.scrollWidth > it.clientWidth)"
+        assert not page.locator(".view :is(dt, dd):visible").evaluate_all(are_cut)
+
+        search(page, words="pallets<=30")
+        expect(page.locator("#hits")).to_contain_text("Words cannot be compared")
+
+
+def test_new_roles_are_not_judged_by_the_configuration_before(tmp_path):
+    with Cluster.alone(tmp_path) as node:
+        overview = partial(httpx.get, f"{node.url()}/admin/overview", timeout=PATIENCE)
+        overview()
+        node.run("index", "add", "--kind", "exact", "booking")
+        answer = eventually("it has polled", lambda: (it := overview()).is_success and it.json())
+        assert "booking" in answer["attributes"]["indexed"]
+        assert "same cluster file" not in str(answer["findings"])
+
+
 def test_an_entity_is_shown_at_a_time_and_as_it_was_imported(busy, page):
     client, key = busy.client("west"), "shipment/2"
     settled(client, lambda: client.write(update(key).set(seen="in the console")))
@@ -235,7 +289,7 @@ def test_a_silent_node_is_not_called_healthy_and_its_errors_go_when_it_returns(b
     page.route("**/admin/overview", lambda route: None)
     expect(page.locator("#lost")).to_contain_text("it is silent")
     pull(page, "west", "Cut off")
-    expect(page.locator("#demo")).to_contain_text("Failed to fetch")
+    expect(page.locator("#demo")).to_contain_text("did not answer")
     page.unroute_all(behavior="ignoreErrors")
     expect(page.locator("#demo")).to_contain_text("A demo")
 
@@ -286,7 +340,7 @@ def test_hits_stay_when_their_next_page_fails(busy, page):
     search(page, status="any")
     page.route("**/v1/search", lambda route: route.abort())
     page.get_by_role("button", name="More").click()
-    expect(page.locator("#hits")).to_contain_text("Failed to fetch")
+    expect(page.locator("#hits")).to_contain_text("did not answer")
     assert page.locator("#hits button").all_inner_texts() == ["a", "b", "More"]
 
 

@@ -10,7 +10,7 @@ use std::time::{Duration, Instant};
 use anyhow::Result;
 use bytes::Bytes;
 use meridian_model::cluster::RoleName;
-use meridian_model::{Cluster, Token};
+use meridian_model::{Cluster, Credentials, Token};
 use tokio::sync::{mpsc, watch};
 
 use super::ConsoleNode;
@@ -98,20 +98,25 @@ impl PollState {
 
     async fn round(&mut self, console_node: &ConsoleNode, token: Option<Token>) -> Result<Bytes> {
         let credentials = console_node.credentials(token)?;
+        let faults = async { console_node.demo.as_ref()?.faults(credentials.as_ref()).await.ok() };
+        let (faults, ()) = tokio::join!(faults, self.poll(credentials.as_ref()));
+        // Judged by the configuration before, new roles would look like faults.
         if let Some(later) = self.status.later_configuration(credentials.as_ref()).await {
             self.rates.add_nodes(later.nodes().len());
             self.groups = PollGroup::all(&later);
             self.status.reconfigure(later);
         }
-        let asked: Vec<usize> = self.groups.iter_mut().flat_map(PollGroup::next_nodes).collect();
-        let faults = async { console_node.demo.as_ref()?.faults(credentials.as_ref()).await.ok() };
-        // Time the samples now: most nodes answer at once, but the round may wait for a dead one.
-        let now = Instant::now();
-        let (faults, ()) = tokio::join!(faults, self.status.refresh(&asked, credentials.as_ref()));
-        self.rates.record(now, &mut self.status, &asked);
         let sweep = self.groups.iter().map(PollGroup::rounds).max().unwrap_or(1);
         let overview = Overview::new(console_node, &self.status, &self.rates, faults, sweep);
         Ok(serde_json::to_vec(&overview)?.into())
+    }
+
+    async fn poll(&mut self, credentials: Option<&Credentials>) {
+        let asked: Vec<usize> = self.groups.iter_mut().flat_map(PollGroup::next_nodes).collect();
+        // Time the samples now: most nodes answer at once, but the round may wait for a dead one.
+        let now = Instant::now();
+        self.status.refresh(&asked, credentials).await;
+        self.rates.record(now, &mut self.status, &asked);
     }
 }
 
