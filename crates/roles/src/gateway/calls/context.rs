@@ -11,7 +11,7 @@ use serde::Serialize;
 
 use super::Step;
 use crate::gateway::admission::{Admission, ChangeWork, Permit};
-use crate::gateway::log::{Log, Payload};
+use crate::gateway::log::{Log, LogRequest, Payload};
 use crate::gateway::region::{Freshness, HomeRegion, Intent, Needs, Waiter};
 use crate::gateway::stores::{Answer, Gather, QueryOwner, ShardParts, Stores, first_budget};
 use crate::gateway::{CallNumber, Parts};
@@ -73,7 +73,7 @@ impl<'a> Context<'a> {
             self.call.held_up = None;
             self.set_freshness(Freshness::Unknown);
         } else if self.call.freshness == Freshness::Wanted {
-            let barrier = self.log.submit(self.now, id, Payload::Barrier, None, self.region.view());
+            let barrier = self.log.submit(self.now, LogRequest::barrier(id), self.region.view());
             self.call.freshness = Freshness::Asked(barrier);
         }
         Ok(position)
@@ -176,7 +176,8 @@ impl<'a> Context<'a> {
             return Err(self.admission.refuse_for(payload.resource()));
         }
         let after = self.call.bookmark.unmerged.iter().copied().max_by_key(|block| block.number);
-        Ok(self.log.submit(self.now, self.call.id, payload, after, self.region.view()))
+        let request = LogRequest { call: self.call.id, payload, after };
+        Ok(self.log.submit(self.now, request, self.region.view()))
     }
 
     /// The log has shown the call that it has come this far.

@@ -16,7 +16,7 @@ use std::ops::Range;
 use std::time::Duration;
 
 use meridian_model::api::{Ack, Error, IdempotencyKey, PlainWrite};
-use meridian_model::{Cluster, Field, Instant, Lane, Peer, Region, SealedBlock, Stripe};
+use meridian_model::{Cluster, Field, Instant, Lane, Peer, Region, Stripe};
 use meridian_protocol::records::{BatchedWrite, Command, Proposal};
 use meridian_protocol::status::Undecided;
 use meridian_protocol::turns::TurnClaim;
@@ -25,7 +25,7 @@ use meridian_protocol::{CorrelationId, DenialReason, Effect, SendIntervals};
 use self::hot_fields::HotFields;
 use self::pauses::WritePauses;
 use self::submitter::Submitter;
-pub(crate) use self::submitter::{LogResult, Logged, Payload, too_large};
+pub(crate) use self::submitter::{LogRequest, LogResult, Logged, Payload, too_large};
 pub(crate) use self::turns::Offer;
 use self::turns::Turns;
 pub(crate) use self::watchdog::{NOTABLE, is_decision, is_failure};
@@ -107,18 +107,17 @@ impl Log {
         self.submitter.is_backing_off(now, payload)
     }
 
-    /// Sends a payload that must come `after` a block, and resends it until it is cancelled.
+    /// Sends a payload, and resends it until it is cancelled.
     pub(crate) fn submit(
         &mut self,
         now: Instant,
-        call: CallNumber,
-        payload: Payload,
-        after: Option<SealedBlock>,
+        it: LogRequest,
         view: &RegionState,
     ) -> CorrelationId {
+        let call = it.call;
         let claims_turn =
-            matches!(&payload, Payload::Proposal(it) if it.caller.turn_claim.is_some());
-        let id = self.submitter.start(now, call, payload, after, view);
+            matches!(&it.payload, Payload::Proposal(it) if it.caller.turn_claim.is_some());
+        let id = self.submitter.start(now, it, view);
         self.turns.expecting.extend(claims_turn.then_some((id, (call, None))));
         id
     }

@@ -94,6 +94,20 @@ pub(crate) enum Logged {
 
 pub(crate) type LogResult = Result<Logged, Error>;
 
+/// What a call sends to the log.
+pub(crate) struct LogRequest {
+    pub(crate) call: CallNumber,
+    pub(crate) payload: Payload,
+    /// A block that it must follow.
+    pub(crate) after: Option<SealedBlock>,
+}
+
+impl LogRequest {
+    pub(crate) fn barrier(call: CallNumber) -> Self {
+        Self { call, payload: Payload::Barrier, after: None }
+    }
+}
+
 struct PendingSubmit {
     call: CallNumber,
     payload: Payload,
@@ -251,9 +265,7 @@ impl Submitter {
     pub(super) fn start(
         &mut self,
         now: Instant,
-        call: CallNumber,
-        payload: Payload,
-        after: Option<SealedBlock>,
+        LogRequest { call, payload, after }: LogRequest,
         view: &RegionState,
     ) -> CorrelationId {
         let id = self.next_id;

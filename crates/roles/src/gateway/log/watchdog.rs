@@ -13,7 +13,7 @@ use meridian_protocol::status::Undecided;
 use meridian_protocol::timing::PROBE_INTERVAL;
 use meridian_protocol::{CorrelationId, DenialReason, LeaderHint, RegionHealth};
 
-use super::submitter::{Payload, Submitter, is_over_quota};
+use super::submitter::{LogRequest, Submitter, is_over_quota};
 use crate::gateway::CallNumber;
 use crate::gateway::region::RegionState;
 
@@ -170,7 +170,7 @@ impl Watchdog {
         if is_over {
             (*probe, *probed) = (None, now);
         } else if is_open && matches!(stage, BarrierProbe::Unsent) {
-            let id = submitter.start(now, PROBE, Payload::Barrier, None, view);
+            let id = submitter.start(now, LogRequest::barrier(PROBE), view);
             *stage = BarrierProbe::Sent(id, now);
         }
     }
