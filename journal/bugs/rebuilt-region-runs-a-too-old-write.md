@@ -33,6 +33,7 @@ A replica now treats its own log as it does another region's: [the tape's checkp
 In a rejoin the latest is never folded, so the replica replays its own folded batches into the tape's, with the builder that holders already had. Rebases, Raft's snapshots and the tables that a leader sends are all that one value, so no path has a rule of its own.
 
 - **A restart in a long cut** would then replay the whole backlog. So a second checkpoint in a row that is not folded is saved behind the tape's, in the same value. That needs edition 3; before it, such a restart is slower.
+- **A replica goes on from that one only if its tape has its batches.** A second reader noticed that one which was sent it would skip batches that a put-back region then numbered anew. The older code did so with any checkpoint.
 - **It costs** one more decoding and encoding of the table for each checkpoint, and in a rejoin a replay of the region's own ids on three more replicas. The disk gets one table for each checkpoint, as before, and two in a cut. Neither cost was timed.
 - **No mechanism went** but the sender's wait and the holder's test of its last batch. Comparing and undoing stay for the snapshots that 0.3.0 made, each of which is replaced by the next that its region sends.
 

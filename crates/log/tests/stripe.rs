@@ -633,6 +633,21 @@ fn a_restart_in_a_long_cut_begins_from_the_latest_checkpoint_and_keeps_the_folde
     assert!(leader.sent_with_a_rebase().len() < saved.len());
 }
 
+/// Its leader sent it in a cut. The region was then put back, so its last batches never come.
+#[test]
+fn a_replica_does_not_go_on_from_a_checkpoint_of_batches_that_it_lacks() {
+    let [mut leader, mut follower] = [(); 2].map(|()| StripeHarness::elected());
+    let (runs, _) = (leader.crowd(1..=60), follower.crowd(1..=55));
+    leader.snapshot_through(&runs[..50]);
+    (0..2).for_each(|_| drop(leader.checkpoint_after(&[])));
+    let (through, sent) = leader.log.group.committed().checkpoint().unwrap();
+    follower.log.group.checkpoint(through, sent, &mut follower.disk);
+    let own = (follower.log.length(), follower.log.ids());
+    follower.commit();
+    assert_eq!((follower.log.length(), follower.log.ids()), own);
+    assert_eq!(follower.log.unfolded_checkpoint(), None);
+}
+
 /// The region was put back after its snapshot, and gave the same numbers to other batches.
 #[test]
 fn a_dedup_snapshot_keeps_no_id_of_a_batch_that_was_replaced() {

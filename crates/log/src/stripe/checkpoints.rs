@@ -8,7 +8,7 @@
 use bytes::Bytes;
 use meridian_model::codec::{self, Trailing};
 use meridian_model::{BatchNumber, Edition, Editions, Index};
-use meridian_protocol::records::{self, Prerequisite};
+use meridian_protocol::records::{self, BatchId, BatchRecord, Prerequisite, StripeLength};
 use meridian_replication::{DiskQueue, RaftGroup};
 
 use super::{StripeState, dedup_snapshot};
@@ -25,7 +25,7 @@ pub(super) struct Checkpoints {
 }
 
 impl Checkpoints {
-    /// Takes over the tape's checkpoint, if that is new, and returns the latest state in it.
+    /// Takes over the tape's checkpoint, if that is new, and returns the state to go on from.
     pub(super) fn restore(&mut self, group: &RaftGroup) -> Option<StripeState> {
         let saved = group.committed().restore(&mut self.through)?;
         let mut state: StripeState = records::read(saved);
@@ -33,8 +33,11 @@ impl Checkpoints {
         self.has_prerequisites = !state.prerequisites.after(BatchNumber::ZERO).is_empty();
         if let Some(latest) = state.latest.0.take() {
             self.folded.truncate(saved.len() - codec::encoded_len(&appendix(&latest)));
-            state = records::read(&latest);
-            self.latest = Some((state.length.batches, latest));
+            let (_, length): (StripeLength, StripeLength) = records::read_prefix(&latest);
+            if holds(group, length) {
+                state = records::read(&latest);
+                self.latest = Some((length.batches, latest));
+            }
         }
         Some(state)
     }
@@ -106,6 +109,16 @@ impl Checkpoints {
         group.checkpoint(self.through, saved.into(), disk);
         self.folded = group.saved_state().slice(..folded_bytes);
     }
+}
+
+/// Whether the tape has these very batches. A replica that was sent a checkpoint by its leader does
+/// not yet, and never will if its region is then put back. So it replays them as they come.
+fn holds(group: &RaftGroup, length: StripeLength) -> bool {
+    let BatchId { leader, number } = length.last_proposed;
+    let is_proposal = |record: &[u8]| BatchRecord::of(record).is_some_and(|it| it.leader == leader);
+    group.last_index() >= length.batches.into()
+        && (group.committed().base() >= number.into()
+            || group.peek_uncommitted(number).is_some_and(|(_, record)| is_proposal(&record)))
 }
 
 /// What follows the table of the tape's checkpoint: no prerequisites, and the latest checkpoint.
