@@ -178,6 +178,7 @@ class Kafka:
             "topic.creation.default.replication.factor": 1,
             "topic.creation.default.max.message.bytes": LARGEST_RECORD,
             "producer.override.max.request.size": LARGEST_RECORD,
+            "producer.override.batch.size": 256 << 10,
         }
         body = {key: str(value) for key, value in (usual | settings).items() if value is not None}
         return self.call("PUT", f"/connectors/{name}/config", body)
