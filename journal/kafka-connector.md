@@ -45,8 +45,36 @@ Trust the processor time more than the rest. Each row is one run, and all but th
 | the same | 7.4, 9.2, 7.3 | 50,100 | 68 |
 | **states, from the watch's `values`, as now** | 11.9, 19.4, 19.4 | 51,000 | 42 |
 
-**With changes, one task keeps up with a tenth of the peak,** with under two cores for its worker. With states it is at its limit here: it fell behind, and did not make that up within the run. `values` took about 40% less of the worker's time, but did not shorten the lag, and what limits it was not found. More tasks on more cores were not measured.
+**With changes, one task keeps up with a tenth of the peak,** with under two cores for its worker. With states it was at its limit here: it fell behind, and did not make that up within the run. `values` took about 40% less of the worker's time, but did not shorten the lag. More tasks on more cores were not measured.
 [The Java client's entry](java-client.md#each-call-beside-gos) has each call's time beside Go's.
+
+### What limited states
+
+The same script ran on eight cores that nothing else was given, though the machine's other 24 were overloaded. The node was a build of the `dev` profile, which is optimised.
+
+**Most of the lag had been a lack of cores.** With no change, and with the worker's stacks being sampled, it was 1.1 s at the median, 7.0 s at most and 0.2 s at the end. The node, the generator, the broker and the worker need about six cores at this load.
+
+The stacks showed what limits a task that is behind. Its shares' threads waited for room in the handoff, and its own thread spent three quarters of its time in `commitTransaction`, waiting for the producer. The producer sends each partition one batch in a request, and Kafka's default of 16 KB holds only a few dozen states.
+A connector cannot set its producer's options, so the guide's example does. These connectors caught up in turn on the same 1.0 or 1.2 million records:
+
+| `batch.size` | thousands of states a second, in each run | µs of the broker for a record |
+|---|---|---|
+| 16 KB | 74, 70, 39, 41, 68 | 4.7 to 11.8 |
+| **256 KB** | 120, 60, 17, 84, 80 | 2.7 to 3.7, and 9.9 in the slowest |
+| 1 MB, with `linger.ms` of 20 | 104 | 2.8 |
+| 256 KB, with LZ4 | 106 | 2.9 |
+
+The rates vary more than they differ, and the run of 17 was not explained. Trust the broker's time more. With 256 KB:
+
+| records | lag in seconds: median, most, last | records a second, catching up | µs of the worker for a record |
+|---|---|---|---|
+| states, for 30 s | 0.2, 2.6, 0.3 | | |
+| states, for 25 s | 0.3, 3.6, 0.3 | | |
+| states, for 60 s | 0.2, 2.4, 0.2 | 88,100 | 29 |
+| changes, for 40 s, in which the node acked only 80% of the load | 0.8, 5.8, 1.7 | 152,700 | 21 |
+
+**So one task keeps up with states too.** The next limit is processor time: a state costs the worker 25 µs, and the node as much again, partly since it renders a large page twice, to charge for it first.
+Not measured: a connector that has been stopped for longer than the key-value store keeps its snapshots, whose states then come from the archive, 64 entities at a time.
 
 ### The wrong guess about states
 

@@ -34,7 +34,8 @@ In a rejoin the latest is never folded, so the replica replays its own folded ba
 
 - **A restart in a long cut** would then replay the whole backlog. So a second checkpoint in a row that is not folded is saved behind the tape's, in the same value. That needs edition 3; before it, such a restart is slower.
 - **A replica goes on from that one only if its tape has its batches.** A second reader noticed that one which was sent it would skip batches that a put-back region then numbered anew. The older code did so with any checkpoint.
-- **It costs** one more decoding and encoding of the table for each checkpoint, and in a rejoin a replay of the region's own ids on three more replicas. The disk gets one table for each checkpoint, as before, and two in a cut. Neither cost was timed.
+- **It costs** one more decoding and encoding of the table for each checkpoint, and in a rejoin a replay of the region's own ids on three more replicas. The disk gets one table for each checkpoint, as before, and two in a cut. Neither cost was timed on real processes.
+  The simulated rejoin on slow disks failed with this change alone, with a p99 of 83 and 121 ms where calls had taken 55. With the later changes to a merge's pace it is 63 ms. The replay's reads are the likely cause, but that was not shown.
 - **No mechanism went** but the sender's wait and the holder's test of its last batch. Comparing and undoing stay for the snapshots that 0.3.0 made, each of which is replaced by the next that its region sends.
 
 `a_rebuilt_regions_replicas_agree_on_what_is_too_old` was expected to fail. It now takes its table from the tape, as a rebase does, and passes. The simulator's oracle checks every table that leaves its region against the folded log.
