@@ -100,9 +100,12 @@ class Cluster:
         return False
 
     def is_ready(self, node: str) -> bool:
+        return self.passes(node, "/readyz")
+
+    def passes(self, node: str, health_check: str) -> bool:
         try:
             with contextlib.closing(self.connect(node)) as connection:
-                connection.request("GET", "/readyz")
+                connection.request("GET", health_check)
                 return connection.getresponse().status == 200
         except (OSError, http.client.HTTPException):
             return False

@@ -8,9 +8,9 @@ from functools import partial
 
 from auditor import ANSWER_TIMEOUT
 from authorization_clients import WRITE_ONLY
-from clients import PREFIX, Client
+from clients import FINAL, PREFIX, Client
 from contention_clients import HOTTEST, ContentionClient
-from demo import REGIONS
+from demo import REGIONS, ROUND_TRIP_MS
 from faults import Operator
 from liveness import started
 from targeted_faults import OUTAGES, merger_leader
@@ -170,6 +170,21 @@ def a_region_is_restarted_gracefully(op):
         op.recover()
 
 
+def a_slow_machine_is_passed_over(op: Operator) -> None:
+    """Its gateway sends callers away, but still serves, and its replicas count when another dies."""
+    region = op.regions()[0]
+    slow, other = op.random.sample(op.demo.nodes(region), 2)
+    is_serving = partial(op.demo.passes, slow, "/servingz")
+    op.fault("slow_link", slow, ms=100)
+    op.expect(f"{slow} fails /servingz", "slow", lambda: not is_serving())
+    op.require(f"{slow} still passes /readyz", "slow", op.demo.is_ready(slow))
+    op.hold(*REGIONS, trip_ms=ROUND_TRIP_MS + 200)
+    op.fault("kill", other)
+    op.hold(*REGIONS, trip_ms=ROUND_TRIP_MS + 200)
+    op.recover()
+    op.expect(f"{slow} passes /servingz again", "slow", is_serving)
+
+
 def a_crowd_contends_for_one_field(op):
     """Five times as many callers want one attribute. It must go on changing hands, in every region."""
 
@@ -258,6 +273,54 @@ def a_token_is_forgotten_and_resends(op: Operator) -> None:
         op.expect(f"its first {kind} is too old", 8, partial(is_forgotten, oldest))
 
 
+def ids_that_never_ran_outlast_later_outcomes(op: Operator) -> None:
+    """A client's large outcomes push out its first ones. Ids that it skipped can still run."""
+    op.mint("skipper", rights="workload", quota=["--ids-mib", "1"])
+    op.record.add("full quota", holder="skipper")
+    probes, entity = [op.probe(region) for region in REGIONS * 16], f"{PREFIX}skipped"
+    statuses: dict[int, int] = {}
+
+    def until_answered(probe: Client, kind: str, sent: dict) -> int:
+        probe.http.holder, until = "skipper", op.record.now() + ANSWER_TIMEOUT
+        while (status := probe.call(kind, sent, None, False)["status"]) not in (*FINAL, 410):
+            if op.record.now() > until:
+                break
+        return status
+
+    def request(sequence: int) -> dict:
+        """Two in three are declined, and their outcomes have the large value."""
+        sent = {
+            "id": name | {"sequence": sequence},
+            "writes": [{"entity": entity, "add": {"n": 1}}],
+        }
+        test = {"entity": entity, "attribute": "large", "present": sequence % 3 == 0}
+        return sent | {"conditions": [test]}
+
+    def send(sequences: list[int]) -> list[int]:
+        def work(probe: Client) -> None:
+            for it in left:
+                statuses[it] = until_answered(probe, "transact", request(it))
+
+        left = iter(sequences)
+        for thread in [started(work, probe) for probe in probes]:
+            thread.join()
+        return [statuses[it] for it in sequences]
+
+    large = {"entity": entity, "set": {"large": "v" * 900}}
+    until_answered(probes[0], "write", large | {"id": {"client": "skipper:audit-v", "sequence": 1}})
+    name = {"client": "skipper:audit-skipper", "stamp": probes[0].http.stamps[REGIONS[0]]}
+    skipped, sent = list(range(1, 2000, 20)), [it for it in range(1, 2000) if it % 20 != 1]
+    send(sent)
+    op.fault("wipe", "merger")
+    op.recover()
+    op.fault("kill", "all")
+    op.recover()
+    op.require("its first outcomes were dropped", 8, 410 in send(sent[:64]))
+    op.require("its latest 64 are remembered", 8, {*send(sent[-64:])} <= {*FINAL})
+    op.require("the ids that it skipped run", 9, {*send(skipped)} <= {*FINAL})
+    send(skipped)
+
+
 def a_token_uses_up_its_quota(op):
     """It takes a new name for each write. Only it is refused, by the next leader too, and never a resend."""
     region, numbers, acked = op.regions()[0], numbers_of_names(op, "waster"), []
@@ -338,10 +401,12 @@ GREY_FAULTS = [
     dates_jump,
     clocks_leap_and_race,
     a_region_is_restarted_gracefully,
+    a_slow_machine_is_passed_over,
     a_crowd_contends_for_one_field,
 ]
 SECURED = [
     a_token_is_forgotten_and_resends,
+    ids_that_never_ran_outlast_later_outcomes,
     a_token_uses_up_its_quota,
     a_token_is_revoked,
     the_authority_is_replaced,
