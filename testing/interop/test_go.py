@@ -25,7 +25,7 @@ func run(ctx context.Context) error { %s; return nil }
 
 def test_it_is_formatted_and_vetted() -> None:
     gofmt = Path(output(go(), "env", "GOROOT").strip(), "bin/gofmt")
-    for module in CLIENT, ROOT / "testing/interop/drivers/go":
+    for module in CLIENT, ROOT / "testing/interop/drivers/go", ROOT / "testing/interop/busy":
         assert output(gofmt, "-d", module) == ""
         output(go(), "vet", "./...", cwd=module)
 

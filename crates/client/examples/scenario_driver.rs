@@ -113,6 +113,7 @@ async fn settle(client: &Client, prepared: &mut PreparedRequest) -> Result<Json,
         Reply::Write { position } => json!(position),
         Reply::Writes(results) => positions(&results),
         Reply::Transact(outcome) if outcome.is_committed() => json!(outcome.position()),
+        Reply::Transact(last) => return Err(Error::Contended { attempts: 1, last }),
         other => panic!("no scenario settles on {other:?}"),
     })
 }

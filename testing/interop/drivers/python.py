@@ -130,6 +130,10 @@ def prepare_with_id(client: Client, order: Json) -> meridian.PreparedRequest[Any
 def positions(result: Any) -> Any:
     if isinstance(result, list):
         return [it if isinstance(it, int) else None for it in result]
+    if isinstance(result, meridian.Declined):
+        raise meridian.DeclinedError(result)
+    if isinstance(result, meridian.Rejected | meridian.Expired):
+        raise meridian.Contended(1, result)
     return result.position if isinstance(result, meridian.Committed) else result
 
 
