@@ -199,6 +199,18 @@ fn a_rejection_that_is_never_released_still_reaches_its_caller_in_time() {
 }
 
 #[test]
+fn a_full_queue_does_not_refuse_an_old_transaction_which_may_be_a_resend_that_needs_its_verdict() {
+    let mut rig = TurnHarness::new("slot", "slot");
+    rig.hear(Message::Progress(CertifierProgress { fresh_from: Position(3), ..progress(2, 5) }));
+    let full = (rig.requests[0].correlation_id, TurnSignal::Full(Duration::from_secs(1)));
+    rig.gateway.hear(HUB, Message::TurnSignals(vec![full], point(5)));
+    let asked = rig.gateway.tick().queries.remove(0);
+    rig.gateway.answer(&asked, 5, Ok(query::QueryAnswer::Conflicts(Some(Vec::new()))));
+    rig.hear(rig.metadata());
+    assert!(matches!(rig.logged[..], [ReplyTo { turn_claim: None, .. }]));
+}
+
+#[test]
 fn only_a_replica_of_its_own_group_may_speak_for_the_leader() {
     let neighbour = Peer::Gateway { region: REGION, number: 1 };
     for (via, is_believed) in [(HUB.in_lane(Lane(1)), true), (neighbour, false)] {

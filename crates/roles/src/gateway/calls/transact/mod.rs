@@ -312,7 +312,7 @@ impl Machine for Transact {
             (
                 &mut State::AwaitingTurn(TurnWait::Entry(id)),
                 Event::Signal(TurnSignal::Full(hint)),
-            ) => {
+            ) if !turn::is_old(&self.transaction, cx) => {
                 self.state = State::Holding(HeldAnswer::refusal(id, hint, cx));
             }
             (State::AwaitingTurn(wait), event) => {

@@ -82,6 +82,13 @@ impl Turn {
     }
 }
 
+/// Whether its reads are seconds old. A full queue does not refuse such a transaction. It may be the resend
+/// of one whose outcome is unknown, which only a verdict settles. It has surely been overtaken, so it spoils
+/// no turn, and it claims none.
+pub(super) fn is_old(transaction: &Transaction, cx: &Context) -> bool {
+    transaction.positions().all(|read| read < cx.region.view().fresh_from())
+}
+
 impl TurnWait {
     /// How the transaction stands, if this event ends its wait.
     pub(super) fn step(
@@ -91,7 +98,7 @@ impl TurnWait {
         cx: &mut Context,
     ) -> Option<Turn> {
         match (self, event) {
-            (_, Event::WaitOver) => Some(Turn::Free),
+            (_, Event::WaitOver | Event::Signal(TurnSignal::Full(_))) => Some(Turn::Free),
             (Self::Pause(_), Event::PauseEnded) => {
                 cx.log.pauses().end_for_transaction(transaction).is_none().then_some(Turn::Free)
             }
