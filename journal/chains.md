@@ -166,4 +166,4 @@ A bid now needs a value that differs.
 
 **Regions share a container's time, and not its commits.** On one seed of the stalling machines west had 27% of the busiest containers' commits, and over three seeds 30%. Before, it had 17% on that seed.
 
-**Not built.** Links could run side by side if callers first said what they would write, since a new slot seldom depends on the old one. That needs a new call in every library.
+Links can run side by side if callers first say what they will write, since a new slot seldom depends on the old one. [That was built next](rehearsals.md).

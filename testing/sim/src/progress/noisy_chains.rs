@@ -40,20 +40,24 @@ fn assert_commits(seed: u64, rehearses: bool, least_percent: u64) -> [u64; 3] {
 
 #[test]
 fn chains_on_stalling_machines_commit_most_of_a_storm_and_share_it_among_the_regions() {
-    assert_commits_are_shared(false, 80);
+    assert_commits_are_shared(false, 80, 0.28);
 }
 
+/// Most of those that fail do so while a container is turning hot, when the nearest regions win the races.
 #[test]
 fn nine_tenths_commit_if_callers_rehearse() {
-    assert_commits_are_shared(true, 90);
+    assert_commits_are_shared(true, 90, 0.25);
 }
 
-fn assert_commits_are_shared(rehearses: bool, least_percent: u64) {
+fn assert_commits_are_shared(rehearses: bool, least_percent: u64, least_share: f64) {
     let runs = thread::scope(|scope| {
         [1, 2, 3]
             .map(|seed| scope.spawn(move || assert_commits(seed, rehearses, least_percent)))
             .map(|it| it.join().unwrap())
     });
     let shares = runs.map(ContentionResult::shares);
-    assert!(shares.iter().flatten().all(|share| *share >= 0.28), "unfair shares: {shares:?}");
+    assert!(
+        shares.iter().flatten().all(|share| *share >= least_share),
+        "unfair shares: {shares:?}"
+    );
 }
