@@ -208,6 +208,7 @@ fn set_slot(entity: &str) -> Transaction {
         remove: false,
         edits,
         set_as_of: None,
+        erase: None,
     }];
     Transaction { writes, ..Default::default() }
 }

@@ -30,7 +30,7 @@ impl From<Update> for PlainUpdate {
 /// Starts an update of the entity with this key. The entity need not exist.
 pub fn update(entity: impl Into<Key>) -> Update {
     let target = WriteTarget::Key(entity.into());
-    Update(WriteIntent { target, remove: false, edits: Vec::new(), set_as_of: None })
+    Update(WriteIntent { target, remove: false, edits: Vec::new(), set_as_of: None, erase: None })
 }
 
 /// Starts an update of the entity that an attribute points to: the one whose key is that
@@ -38,7 +38,7 @@ pub fn update(entity: impl Into<Key>) -> Update {
 /// In an [`Attempt`](crate::Attempt), the pointer is read after the earlier updates.
 pub fn update_from(entity: impl Into<Key>, attribute: impl Into<Name>) -> Update {
     let target = WriteTarget::From(Field::new(entity, attribute));
-    Update(WriteIntent { target, remove: false, edits: Vec::new(), set_as_of: None })
+    Update(WriteIntent { target, remove: false, edits: Vec::new(), set_as_of: None, erase: None })
 }
 
 /// Removes a whole entity. Attributes set by the same update make it anew.
@@ -123,10 +123,15 @@ impl PlainUpdate {
 
 /// Splits a write wherever it comes back to an attribute, since the cluster takes each once in a write.
 pub(crate) fn in_turn(
-    WriteIntent { target, remove, edits, set_as_of }: WriteIntent,
+    WriteIntent { target, remove, edits, set_as_of, erase }: WriteIntent,
 ) -> Vec<WriteIntent> {
-    let empty =
-        |remove| WriteIntent { target: target.clone(), remove, edits: Vec::new(), set_as_of };
+    let empty = |remove| WriteIntent {
+        target: target.clone(),
+        remove,
+        edits: Vec::new(),
+        set_as_of,
+        erase: erase.filter(|_| remove),
+    };
     let (mut done, mut last, mut names) = (Vec::new(), empty(remove), BTreeSet::new());
     for (name, edit) in edits {
         if names.contains(&name) {

@@ -8,8 +8,8 @@
 use crate::api::{Call, PendingValue};
 use crate::query::{Query, Search};
 use crate::{
-    Attributes, Changes, Condition, Conflict, Edit, Field, Key, Name, SearchRead, Selection, Test,
-    Transaction, ValueRef, WriteIntent, WriteTarget, limits,
+    Attributes, Changes, Condition, Conflict, Date, Edit, Field, Key, Name, SearchRead, Selection,
+    Test, Transaction, ValueRef, WriteIntent, WriteTarget, limits,
 };
 
 /// Charged for each attribute that is named, written or found: about its size once decoded.
@@ -221,7 +221,9 @@ fn condition(it: &Condition) -> usize {
     }
 }
 
-fn intent(WriteIntent { target, remove, edits, .. }: &WriteIntent) -> usize {
+fn intent(it @ WriteIntent { target, remove, edits, .. }: &WriteIntent) -> usize {
+    // Every date is as long as any other.
+    let records = it.erasure_records(Date::ZERO).map_or(0, |it| it.iter().map(intent).sum());
     let target = match target {
         WriteTarget::Key(key) => key.len(),
         WriteTarget::From(pointer) => field(pointer),
@@ -236,5 +238,6 @@ fn intent(WriteIntent { target, remove, edits, .. }: &WriteIntent) -> usize {
                 Edit::Copy(source) => field(source),
             }
     };
-    target + usize::from(*remove) * ATTRIBUTE_OVERHEAD + edits.iter().map(edit).sum::<usize>()
+    let edits: usize = edits.iter().map(edit).sum();
+    target + usize::from(*remove) * ATTRIBUTE_OVERHEAD + edits + records
 }

@@ -29,15 +29,16 @@ impl Fingerprint {
 
     pub fn of_transaction(id: &RequestId, transaction: &Transaction) -> Self {
         let Transaction { reads, searches, conditions, writes, key_scope: _ } = transaction;
-        let writes = writes.iter().map(|WriteIntent { target, remove, edits, set_as_of }| {
-            let mut sorted = Vec::from_iter(edits);
-            sorted.sort_unstable_by_key(|(name, _)| name);
-            (
-                target,
-                Removal::of(*remove, set_as_of.map(|it| AsOf { is_time: false, ..it })),
-                sorted,
-            )
-        });
+        let writes =
+            writes.iter().map(|WriteIntent { target, remove, edits, set_as_of, erase }| {
+                let mut sorted = Vec::from_iter(edits);
+                sorted.sort_unstable_by_key(|(name, _)| name);
+                (
+                    target,
+                    Removal::of(*remove, set_as_of.map(|it| AsOf { is_time: false, ..it }), *erase),
+                    sorted,
+                )
+            });
         let request = (unscoped(id), reads, conditions, Vec::from_iter(writes));
         if searches.is_empty() {
             return Self::of(&request);

@@ -13,8 +13,8 @@ use std::collections::BTreeSet;
 use serde::{Deserialize, Deserializer, Serialize, Serializer, de};
 
 use crate::{
-    AsOf, Decline, Field, FieldRef, Key, KeyScope, Name, Position, SearchRead, Selection, Value,
-    limits,
+    AsOf, Decline, Erase, Field, FieldRef, Key, KeyScope, Name, Position, SearchRead, Selection,
+    Value, limits,
 };
 
 #[derive(Clone, Debug, Default, PartialEq, Deserialize)]
@@ -122,6 +122,9 @@ pub struct WriteIntent {
     /// The mark to leave on every attribute that the transaction writes in this entity. If several of
     /// its writes give one, the last counts. With none, those attributes lose their marks.
     pub set_as_of: Option<AsOf>,
+    /// The removal is an [erasure](crate::erasure). Only a request has this: see
+    /// [`Transaction::record_erasures`].
+    pub erase: Option<Erase>,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -132,25 +135,30 @@ struct StoredIntent<'a, Target> {
     edits: Cow<'a, [(Name, Edit)]>,
 }
 
-/// A write's `remove` and `set_as_of`, as they are encoded. The first two have the bytes of a `bool`.
+/// A write's `remove`, `set_as_of` and `erase`, as they are encoded. The first two have the bytes of a `bool`.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub enum Removal {
     No,
     Yes,
     WithAsOf(bool, AsOf),
+    Erasing(Erase),
 }
 
 impl Removal {
-    pub(crate) fn of(remove: bool, set_as_of: Option<AsOf>) -> Self {
-        let plain = if remove { Self::Yes } else { Self::No };
-        set_as_of.map_or(plain, |as_of| Self::WithAsOf(remove, as_of))
+    pub(crate) fn of(remove: bool, set_as_of: Option<AsOf>, erase: Option<Erase>) -> Self {
+        match (erase, set_as_of) {
+            (Some(erase), _) => Self::Erasing(erase),
+            (None, Some(as_of)) => Self::WithAsOf(remove, as_of),
+            (None, None) if remove => Self::Yes,
+            (None, None) => Self::No,
+        }
     }
 
     #[inline]
     pub fn into_parts(self) -> (bool, Option<AsOf>) {
         match self {
             Self::No => (false, None),
-            Self::Yes => (true, None),
+            Self::Yes | Self::Erasing(_) => (true, None),
             Self::WithAsOf(remove, as_of) => (remove, Some(as_of)),
         }
     }
@@ -158,15 +166,16 @@ impl Removal {
 
 impl From<StoredIntent<'_, WriteTarget>> for WriteIntent {
     fn from(StoredIntent { target, remove, edits }: StoredIntent<'_, WriteTarget>) -> Self {
+        let erase = if let Removal::Erasing(erase) = remove { Some(erase) } else { None };
         let (remove, set_as_of) = remove.into_parts();
-        Self { target, remove, edits: edits.into(), set_as_of }
+        Self { target, remove, edits: edits.into(), set_as_of, erase }
     }
 }
 
 impl Serialize for WriteIntent {
     fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
         let (target, edits) = (&self.target, self.edits[..].into());
-        let remove = Removal::of(self.remove, self.set_as_of);
+        let remove = Removal::of(self.remove, self.set_as_of, self.erase);
         StoredIntent { target, remove, edits }.serialize(serializer)
     }
 }

@@ -52,7 +52,7 @@ fn each_part_of_a_transaction_costs_the_same_in_every_build() {
 
     let write = |target, remove, edits| {
         Transaction {
-            writes: vec![WriteIntent { target, remove, edits, set_as_of: None }],
+            writes: vec![WriteIntent { target, remove, edits, set_as_of: None, erase: None }],
             ..empty()
         }
         .cost()

@@ -107,7 +107,8 @@ fn conditions_count_the_writes_before_them_in_order_and_outside_groups() {
                 target,
                 remove: true,
                 edits: Vec::new(),
-                set_as_of: None
+                set_as_of: None,
+                erase: None
             };
             2
         ];
@@ -310,7 +311,8 @@ fn no_write_may_name_a_reserved_key_or_attribute() {
             Call::Write { idempotency_key: None, entity: entity.into(), changes, ack: Ack::Global };
         let (target, edits) =
             (WriteTarget::Key(entity.into()), vec![(attribute.into(), Edit::Remove)]);
-        let writes = vec![WriteIntent { target, remove: false, edits, set_as_of: None }];
+        let writes =
+            vec![WriteIntent { target, remove: false, edits, set_as_of: None, erase: None }];
         let transaction = Transaction { writes, ..Default::default() };
         [plain, Call::Transact { idempotency_key: None, transaction }]
             .map(|call| call.validate(&Attributes::default()).map_err(|error| error.code))

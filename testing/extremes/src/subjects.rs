@@ -116,7 +116,13 @@ impl Subject {
             Self::Loaded(_) => {
                 let edits = vec![(TRUCK.into(), Edit::Set(self.truck()))];
                 let target = WriteTarget::Key(self.key(nth));
-                let writes = vec![WriteIntent { target, remove: false, edits, set_as_of: None }];
+                let writes = vec![WriteIntent {
+                    target,
+                    remove: false,
+                    edits,
+                    set_as_of: None,
+                    erase: None,
+                }];
                 let transaction = Transaction { writes, ..Transaction::default() };
                 return Call::Transact { idempotency_key: None, transaction };
             }

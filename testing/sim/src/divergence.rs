@@ -363,6 +363,7 @@ fn take_as_read_at(position: Position) -> Call {
         remove: false,
         edits,
         set_as_of: None,
+        erase: None,
     };
     let transaction = Transaction { reads, writes: vec![take], ..Transaction::default() };
     Call::Transact { idempotency_key: None, transaction }

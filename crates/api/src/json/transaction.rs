@@ -2,8 +2,8 @@
 
 use meridian_model::api::Error;
 use meridian_model::{
-    Condition, Edit, Field, Key, Name, Position, Read, SearchRead, Selection, Test, WriteIntent,
-    WriteTarget, limits,
+    Condition, Edit, Erase, Field, Key, Name, Position, Read, SearchRead, Selection, Test,
+    WriteIntent, WriteTarget, limits,
 };
 use serde::{Deserialize, Deserializer, de};
 use serde_json::value::RawValue;
@@ -138,6 +138,8 @@ pub(super) struct IntentJson {
     set_as_of: Option<Option<u64>>,
     #[serde(default, deserialize_with = "given")]
     set_as_of_time: Option<Option<String>>,
+    erase: Option<bool>,
+    erased_at: Option<String>,
 }
 
 impl TryFrom<IntentJson> for WriteIntent {
@@ -150,7 +152,10 @@ impl TryFrom<IntentJson> for WriteIntent {
         let add = entries(json.add).map(|(name, amount)| (name, Edit::Add(amount.0)));
         let copy = entries(json.copy).map(|(name, field)| (name, Edit::Copy(field.into())));
         let edits = set.chain(add).chain(copy).collect();
-        Ok(Self { target: json.entity, remove: json.remove == Some(true), edits, set_as_of })
+        let erased_at = json.erased_at.as_deref().map(str::parse).transpose()?;
+        let erase = Erase::from_fields(json.erase == Some(true), erased_at)?;
+        let remove = json.remove == Some(true) || erase.is_some();
+        Ok(Self { target: json.entity, remove, edits, set_as_of, erase })
     }
 }
 

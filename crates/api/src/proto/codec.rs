@@ -24,7 +24,7 @@ const FIELD_NUMBERS: usize = 16;
 /// The numbers kept for later fields that change a message's meaning, and so cannot be skipped.
 const MUST_UNDERSTAND: RangeInclusive<u32> = 1_000..=1_999;
 /// The *guards* are those of them that some message has. Each is a varint.
-const GUARDS: [u32; 2] = [1_000, 1_001];
+const GUARDS: [u32; 4] = [1_000, 1_001, 1_002, 1_003];
 /// How deeply messages may nest.
 const DEPTH: u8 = 32;
 
@@ -84,8 +84,11 @@ impl ProtoWriter<'_> {
         self
     }
 
-    /// Writes those of the [`GUARDS`] that are set.
-    pub(super) fn put_guards(&mut self, values: [Option<u64>; 2]) -> &mut Self {
+    /// Writes those of the first [`GUARDS`] that are set.
+    pub(super) fn put_guards(
+        &mut self,
+        values: impl IntoIterator<Item = Option<u64>>,
+    ) -> &mut Self {
         for (number, value) in GUARDS.into_iter().zip(values) {
             value
                 .iter()
@@ -158,7 +161,7 @@ pub(super) struct ProtoReader<'a> {
     /// A bit for each field number that occurs more than once.
     repeated: u16,
     /// As `offsets`, for the guards that have yet to be [taken](Self::take_guards).
-    guards: Cell<[u32; 2]>,
+    guards: Cell<[u32; GUARDS.len()]>,
     budget: &'a FieldBudget,
     depth: u8,
 }
@@ -185,9 +188,9 @@ impl<'a> ProtoReader<'a> {
         let mut reader = Self { bytes, offsets, present: 0, repeated: 0, guards, budget, depth };
         reader.locate_fields()?;
         let message = read(&reader);
-        match reader.guards.get() {
-            [0, 0] => message,
-            [first, _] => message.and_then(|_| not_understood(GUARDS[usize::from(first == 0)])),
+        match reader.guards.get().iter().position(|offset| *offset != 0) {
+            None => message,
+            Some(nth) => message.and_then(|_| not_understood(GUARDS[nth])),
         }
     }
 
@@ -230,7 +233,7 @@ impl<'a> ProtoReader<'a> {
         T::get(self, number)
     }
 
-    /// The value of each of the [`GUARDS`], for a message that has both.
+    /// The values of the first two [`GUARDS`], for a message that has both.
     #[inline]
     pub(super) fn take_guards(&self) -> [Option<u64>; 2] {
         [0, 1].map(|nth| self.take_guard(nth))

@@ -1,8 +1,8 @@
 //! The messages of `transaction.proto`.
 
 use meridian_model::{
-    Condition, Conflict, Decline, Edit, Field, Name, Outcome, Position, Read, SearchRead, Test,
-    Value, WriteIntent, WriteTarget,
+    Condition, Conflict, Date, Decline, Edit, Erase, Field, Name, Outcome, Position, Read,
+    SearchRead, Test, Value, WriteIntent, WriteTarget,
 };
 
 use super::codec::{Decoded, ProtoMessage, ProtoReader, ProtoWriter, invalid, message};
@@ -123,7 +123,9 @@ impl ProtoMessage<'_> for WriteIntent {
             WriteTarget::Key(entity) => out.put(1, entity),
             WriteTarget::From(field) => out.put(2, field),
         };
-        out.put(3, &self.remove).put(4, &self.edits).put_guards(as_of_guards(self.set_as_of));
+        let erase = [self.erase.map(|_| 1), self.erase.and_then(Erase::date).map(Date::as_micros)];
+        out.put(3, &self.remove).put(4, &self.edits);
+        out.put_guards(as_of_guards(self.set_as_of).into_iter().chain(erase));
     }
 
     fn read(intent: &ProtoReader<'_>) -> Decoded<Self> {
@@ -132,9 +134,12 @@ impl ProtoMessage<'_> for WriteIntent {
             2 => WriteTarget::From(intent.get(2)?),
             _ => return invalid("a write's target is missing"),
         };
+        let [erase, erased_at] = [2, 3].map(|nth| intent.take_guard(nth));
+        let erase = Erase::from_fields(erase > Some(0), erased_at.map(Date::from_micros))?;
         Ok(Self {
             target,
-            remove: intent.get(3)?,
+            erase,
+            remove: intent.get::<bool>(3)? || erase.is_some(),
             edits: intent.get(4)?,
             set_as_of: take_as_of(intent)?,
         })

@@ -42,12 +42,14 @@ fn transaction() -> Call {
                 remove: true,
                 edits: Vec::new(),
                 set_as_of: None,
+                erase: None,
             },
             WriteIntent {
                 target: WriteTarget::Key("b".into()),
                 remove: false,
                 edits,
                 set_as_of: None,
+                erase: None,
             },
         ],
         ..Default::default()

@@ -68,6 +68,7 @@ impl Dispatchers {
             remove: false,
             edits: vec![(name.into(), edit)],
             set_as_of: None,
+            erase: None,
         };
         let writes = vec![
             write(&old, "holder", Edit::Remove),

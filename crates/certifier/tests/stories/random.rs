@@ -127,7 +127,13 @@ impl Dice {
         let target =
             if has_key { WriteTarget::Key(self.key()) } else { WriteTarget::From(self.field()) };
         let edits = self.list(3, |it| (it.name(), edit(it)));
-        WriteIntent { target, remove: self.below(8) == 0, edits, set_as_of: self.as_of() }
+        WriteIntent {
+            target,
+            remove: self.below(8) == 0,
+            edits,
+            set_as_of: self.as_of(),
+            erase: None,
+        }
     }
 
     fn transaction(&mut self) -> Transaction {

@@ -332,7 +332,7 @@ fn edit(text: &str, operand: impl FnOnce(&Clause) -> Parsed<Edit>) -> Parsed<Wri
     let clause = assignment(text, "ENTITY.ATTRIBUTE=...")?;
     let Field { entity, attribute } = split_field(clause.field_name()?)?;
     let (target, edits) = (target(&entity)?, vec![(attribute, operand(&clause)?)]);
-    Ok(WriteIntent { target, remove: false, edits, set_as_of: None })
+    Ok(WriteIntent { target, remove: false, edits, set_as_of: None, erase: None })
 }
 
 pub(super) fn set(text: &str) -> Parsed<WriteIntent> {
@@ -365,6 +365,7 @@ pub(super) fn remove(text: &str) -> Parsed<WriteIntent> {
         remove: true,
         edits: Vec::new(),
         set_as_of: None,
+        erase: None,
     })
 }
 

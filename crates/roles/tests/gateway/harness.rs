@@ -210,7 +210,7 @@ pub(crate) fn transact(transaction: Transaction) -> Call {
 
 pub(crate) fn edit(key: &str, edits: impl IntoIterator<Item = (Name, Edit)>) -> WriteIntent {
     let (target, edits) = (WriteTarget::Key(key.into()), edits.into_iter().collect());
-    WriteIntent { target, remove: false, edits, set_as_of: None }
+    WriteIntent { target, remove: false, edits, set_as_of: None, erase: None }
 }
 
 /// A transaction that reads nothing.

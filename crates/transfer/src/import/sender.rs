@@ -183,6 +183,7 @@ fn transaction(writes: &[PlainWrite]) -> Call {
             remove: false,
             edits: edits.collect(),
             set_as_of: changes.as_of(),
+            erase: None,
         }
     });
     let transaction = Transaction { writes: intents.collect(), ..Transaction::default() };

@@ -144,6 +144,7 @@ impl RandomRun {
             remove: self.rng.random_bool(0.1),
             edits: vec![(self.name(), edit)],
             set_as_of: self.as_of(0.5),
+            erase: None,
         }
     }
 

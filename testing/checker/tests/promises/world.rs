@@ -156,6 +156,7 @@ impl CheckerWorld {
             remove: false,
             edits: vec![(name.into(), edit)],
             set_as_of: None,
+            erase: None,
         };
         let attributes = Selection::only(["holder"]);
         let read = seen.map(|position| Read { entity: (&slot).into(), attributes, position });

@@ -48,7 +48,7 @@ pub(super) fn intent(
     target: WriteTarget,
     edits: impl Iterator<Item = (Name, Edit)>,
 ) -> WriteIntent {
-    WriteIntent { target, remove: false, edits: edits.collect(), set_as_of: None }
+    WriteIntent { target, remove: false, edits: edits.collect(), set_as_of: None, erase: None }
 }
 
 fn any_subject(rng: &mut EdgeRng) -> Subject {
@@ -146,7 +146,7 @@ fn removals(rng: &mut EdgeRng) -> Part {
     let part = part(about, &[], move |count, context, transaction| {
         transaction.writes.extend((0..count).map(|nth| {
             let target = WriteTarget::Key(key('r', context.nth * count + nth, key_bytes));
-            WriteIntent { target, remove: true, edits: Vec::new(), set_as_of: None }
+            WriteIntent { target, remove: true, edits: Vec::new(), set_as_of: None, erase: None }
         }));
     });
     Part { varies: true, ..part }

@@ -91,6 +91,7 @@ pub(super) fn client_ids(rng: &mut EdgeRng) -> Plan {
             remove: false,
             edits,
             set_as_of: None,
+            erase: None,
         }];
         let transaction = Transaction { writes, ..Transaction::default() };
         Call::Transact { idempotency_key, transaction }

@@ -141,12 +141,12 @@ pub(super) fn intent(rng: &mut SimRng, inputs: bool) -> WriteIntent {
         edits.retain(|(earlier, _)| *earlier != name);
         edits.push((name, edit));
     }
-    WriteIntent { target, remove, edits, set_as_of: None }
+    WriteIntent { target, remove, edits, set_as_of: None, erase: None }
 }
 
 pub(crate) fn set(target: WriteTarget, attribute: &str, value: Option<Value>) -> WriteIntent {
     let edits = vec![(attribute.into(), value.map_or(Edit::Remove, Edit::Set))];
-    WriteIntent { target, remove: false, edits, set_as_of: None }
+    WriteIntent { target, remove: false, edits, set_as_of: None, erase: None }
 }
 
 pub(crate) fn transact(

@@ -166,7 +166,8 @@ impl SimClient {
         let edit = if needs_store { Edit::Add } else { Edit::Set };
         let target = WriteTarget::Key(Key::from(format!("probe/{}", self.rng.below(8))));
         let edits = vec![("weight".into(), edit(Value::Integer(1)))];
-        let writes = vec![WriteIntent { target, remove: false, edits, set_as_of: None }];
+        let writes =
+            vec![WriteIntent { target, remove: false, edits, set_as_of: None, erase: None }];
         data::transact(Some(self.idempotency_key()), Vec::new(), writes)
     }
 

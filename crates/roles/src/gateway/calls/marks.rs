@@ -1,9 +1,9 @@
-//! Decides whether a request's `as_of` or `set_as_of` may enter the log.
+//! Decides whether a request's marks and erasures may enter the log.
 //!
 //! Another gateway, or this one later, may decide otherwise. So no error here is `in_every_send`.
 
 use meridian_model::api::Error;
-use meridian_model::{AsOf, Edition, Editions, Instant};
+use meridian_model::{AsOf, Date, Edition, Editions, Erase, Instant};
 
 use crate::gateway::region::HomeRegion;
 use crate::gateway::unavailable;
@@ -14,22 +14,43 @@ pub(super) fn require_loggable(
     region: &HomeRegion,
 ) -> Result<(), Error> {
     // A node of release 0.3.0 would take a write with a mark for one that sets nothing.
+    require_third_edition("`as_of` and `set_as_of`", region)?;
+    as_of.date().map_or(Ok(()), |time| require_not_ahead(now, ("as_of", time), region))
+}
+
+pub(super) fn require_erasable(
+    now: Instant,
+    erase: Erase,
+    region: &HomeRegion,
+) -> Result<(), Error> {
+    // A gateway of release 0.3.0 would go on showing the history.
+    require_third_edition("erasures", region)?;
+    erase.date().map_or(Ok(()), |time| require_not_ahead(now, ("erased_at", time), region))
+}
+
+fn require_third_edition(features: &str, region: &HomeRegion) -> Result<(), Error> {
     let Editions { required, written } = region.cluster().editions();
     if required < Edition::THIRD {
-        return Err(Error::invalid(format!(
-            "`as_of` and `set_as_of` need edition 3 of the formats, and this cluster writes \
-             edition {written}; upgrade every node, and run `meridian upgrade finish`"
-        )));
+        Err(Error::invalid(format!(
+            "{features} need edition 3 of the formats, and this cluster writes edition {written}; \
+             upgrade every node, and run `meridian upgrade finish`"
+        )))
     } else if written < Edition::THIRD {
-        return Err(unavailable(
-            "`as_of` and `set_as_of` must wait until the upgrade has finished",
-        ));
+        Err(unavailable(&format!("{features} must wait until the upgrade has finished")))
+    } else {
+        Ok(())
     }
-    let Some(time) = as_of.date() else { return Ok(()) };
+}
+
+fn require_not_ahead(
+    now: Instant,
+    (field, time): (&str, Date),
+    region: &HomeRegion,
+) -> Result<(), Error> {
     match region.latest_date(now) {
         None => Err(unavailable("this gateway does not know the date yet")),
         Some(date) if time > date + AsOf::MOST_AHEAD => Err(Error::invalid(format!(
-            "the `as_of` time {time} is over ten minutes ahead of the cluster's, {date}; check the \
+            "the `{field}` time {time} is over ten minutes ahead of the cluster's, {date}; check the \
              clock that it came from"
         ))),
         Some(_) => Ok(()),

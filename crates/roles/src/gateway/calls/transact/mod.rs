@@ -27,11 +27,11 @@ use super::context::Gathered;
 use super::held::HeldAnswer;
 use super::{Context, Event, Machine, Phase, Step};
 use crate::gateway::admission::ChangeWork;
-use crate::gateway::gone;
 use crate::gateway::log::{Logged, too_large};
 use crate::gateway::region::{Intent, Needs};
 use crate::gateway::stores::plans::GetLayout;
 use crate::gateway::stores::{Gather, ShardParts, kept_range};
+use crate::gateway::{gone, unavailable};
 
 pub(super) struct Transact {
     /// These two are moved into the proposal when that is submitted.
@@ -254,6 +254,12 @@ impl Transact {
         }
         let mut transaction = std::mem::take(&mut self.transaction);
         transaction.chain_adds();
+        if transaction.erases() {
+            // The log's date is one that a quorum of hubs agreed on, and this machine's may be wrong.
+            let date = cx.region.view().date().or(cx.region.latest_date(cx.now));
+            let undated = || unavailable("this gateway does not know the date yet");
+            transaction.record_erasures(date.ok_or_else(undated)?);
+        }
         let command = (self.key.take(), Command::Transact { transaction, pre_read });
         let limits = (self.work.cost, cx.call.deadline);
         let payload = cx.log.proposal(command, self.turn.claim(), limits, cx.region.view());
