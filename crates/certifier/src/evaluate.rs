@@ -4,7 +4,9 @@ use std::cmp::Ordering;
 use std::collections::{BTreeMap, BTreeSet};
 
 use meridian_model::codec::RawBytes;
-use meridian_model::{Decline, Field, Mark, Precedence, Value, ValueRef, codec, cost, limits};
+use meridian_model::{
+    Decline, Field, Mark, Precedence, Value, ValueRef, codec, cost, erasure, limits,
+};
 use meridian_protocol::flat::{
     FlatCondition, FlatEdit, FlatField, FlatIntent, FlatTarget, FlatTest, FlatTransaction,
     GroupKind, Rows,
@@ -18,6 +20,8 @@ use crate::budget::BudgetExceeded;
 pub struct InputValues<'a, 'block> {
     pub transaction: &'a FlatTransaction<'block>,
     pub values: &'a [Option<ValueRef<'a>>],
+    /// See [`FoldLayout::guards_reserved_keys`](meridian_protocol::records::FoldLayout::guards_reserved_keys).
+    pub guards_reserved_keys: bool,
 }
 
 /// Why a transaction with no conflicts still does not commit.
@@ -175,7 +179,10 @@ impl<'a> InputValues<'a, '_> {
         };
         let is_inside =
             |key| self.transaction.is_in_scope(key) || Bug::WriteOutsideScope.is_planted();
-        let is_key = |key: &'a str| (1..=limits::KEY_BYTES).contains(&key.len()) && is_inside(key);
+        let is_reserved = |key| self.guards_reserved_keys && erasure::is_reserved(key);
+        let is_key = |key: &'a str| {
+            (1..=limits::KEY_BYTES).contains(&key.len()) && is_inside(key) && !is_reserved(key)
+        };
         match self.value(field) {
             None => Ok(None),
             Some(ValueRef::String(key)) if is_key(key) => Ok(Some(key)),

@@ -245,6 +245,7 @@ impl<'a> StateBefore<'a> {
             WriteTarget::From(field) => {
                 let Some(found) = self.get(field) else { return Ok(None) };
                 let key = found.as_str().filter(|key| (1..=limits::KEY_BYTES).contains(&key.len()));
+                let key = key.filter(|key| !key.starts_with(limits::RESERVED_PREFIX));
                 let key = key.filter(|key| is_inside(key_scope, key));
                 key.map(Key::from).ok_or_else(|| wrong_type(field, Some(found)))?
             }

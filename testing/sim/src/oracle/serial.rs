@@ -209,6 +209,7 @@ impl PriorState<'_> {
                 Some(Value::String(key))
                     if !key.is_empty()
                         && key.len() <= limits::KEY_BYTES
+                        && !key.starts_with(limits::RESERVED_PREFIX)
                         && is_inside(key_scope, &key) =>
                 {
                     key
