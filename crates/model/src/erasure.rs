@@ -4,8 +4,9 @@
 //!
 //! - The entity is removed, with a **marker**: a null write to its attribute [`MARKER`]. Whatever
 //!   keeps writes keeps that too, and so can tell [an erasure](Write::is_erasure) from a removal.
-//! - Its entity in the **ledger** is written, under [`ledger_key`]. The version of that entity is the
-//!   position of the last erasure, at which histories begin.
+//!   The archive begins a history at the last marker.
+//! - Its entity in the **ledger** is written, under [`ledger_key`]. So the erasures can be listed by a
+//!   scan, long after their changes have passed the retention.
 
 use serde::{Deserialize, Serialize};
 use sha2::{Digest, Sha256};
@@ -13,7 +14,8 @@ use sha2::{Digest, Sha256};
 use crate::api::Error;
 use crate::query::{EntityState, KeyFilter};
 use crate::{
-    Changes, Date, Edit, Key, Position, Transaction, Value, Write, WriteIntent, WriteTarget, limits,
+    Changes, Date, Edit, Key, Position, Transaction, Value, ValueRef, Write, WriteIntent,
+    WriteTarget, limits,
 };
 
 /// The attribute that an erasure writes, and that never has a value.
@@ -30,14 +32,23 @@ pub fn is_reserved(key_or_name: &str) -> bool {
     key_or_name.starts_with(limits::RESERVED_PREFIX)
 }
 
-/// The key of the entity that records this one's last erasure. A key that is too long to follow the
-/// prefix is replaced by its hash, under a name that no erasable key can have.
+/// The key of the entity that records this one's last erasure. The end of a very long key is replaced
+/// by a hash. Only those keys have the greatest length, so no two entities share one.
 pub fn ledger_key(entity: &str) -> Key {
-    if LEDGER_PREFIX.len() + entity.len() <= limits::KEY_BYTES {
+    if LEDGER_PREFIX.len() + entity.len() < limits::KEY_BYTES {
         return [LEDGER_PREFIX, entity].into_iter().collect();
     }
-    let hash = Sha256::digest(entity).into_iter().map(|byte| format!("{byte:02x}"));
-    format!("{LEDGER_PREFIX}{}{}", limits::RESERVED_PREFIX, String::from_iter(hash)).into()
+    let start = ledger_prefix(entity);
+    let hash = String::from_iter(Sha256::digest(entity).iter().map(|it| format!("{it:02x}")));
+    format!("{start}{hash:0>width$}", width = limits::KEY_BYTES - start.len()).into()
+}
+
+/// Begins the [`ledger_key`] of every entity whose key has this prefix; and, if the prefix is very
+/// long, of others.
+pub fn ledger_prefix(prefix: &str) -> Key {
+    const HASH_DIGITS: usize = 64;
+    let kept = prefix.floor_char_boundary(limits::KEY_BYTES - LEDGER_PREFIX.len() - HASH_DIGITS);
+    [LEDGER_PREFIX, &prefix[..kept]].into_iter().collect()
 }
 
 /// Matches the whole ledger.
@@ -96,15 +107,30 @@ impl Erasure {
     }
 }
 
+impl Changes {
+    /// The same changes and the marker, in order of name as a transaction's are. They have no mark.
+    #[must_use]
+    pub fn with_marker(&self) -> Self {
+        let mut changes = Vec::from_iter(self.iter().chain([(MARKER, None)]));
+        changes.sort_by_key(|(name, _)| *name);
+        changes.into_iter().collect()
+    }
+}
+
 impl Write {
     /// The write that erases an entity.
     pub fn erasure(entity: impl Into<Key>) -> Self {
-        Self { entity: entity.into(), removed: true, changes: Changes::from_iter([(MARKER, None)]) }
+        Self { entity: entity.into(), removed: true, changes: Changes::default().with_marker() }
     }
 
     /// Whether it has the marker. The same transaction may have gone on to write other attributes.
     pub fn is_erasure(&self) -> bool {
         self.removed && self.changes.get(MARKER).is_some()
+    }
+
+    /// Its changes as callers are shown them, which is without the marker.
+    pub fn shown_changes(&self) -> impl Iterator<Item = (&str, Option<ValueRef<'_>>)> {
+        self.changes.iter().filter(|(name, _)| !(self.removed && *name == MARKER))
     }
 }
 
@@ -161,11 +187,14 @@ mod tests {
 
     #[test]
     fn every_key_has_a_ledger_key_of_its_own_that_fits() {
-        let longest_plain = limits::KEY_BYTES - LEDGER_PREFIX.len();
+        let longest_plain = limits::KEY_BYTES - LEDGER_PREFIX.len() - 1;
         let lengths = [1, longest_plain, longest_plain + 1, limits::KEY_BYTES];
         let keys = BTreeSet::from(lengths.map(|length| ledger_key(&"k".repeat(length))));
         assert_eq!(keys.len(), lengths.len());
         assert!(keys.iter().all(|it| it.len() <= limits::KEY_BYTES && ledger_filter().matches(it)));
+        let accented = "é".repeat(limits::KEY_BYTES / 2);
+        assert_eq!(ledger_key(&accented).len(), limits::KEY_BYTES);
+        assert!(ledger_key(&accented).starts_with(ledger_prefix(&accented[..500]).as_str()));
         assert_eq!(ledger_key("person/7"), "_meridian/erased/person/7");
     }
 

@@ -47,6 +47,12 @@ impl AttributeBits {
         self.bits.get(name).copied().unwrap_or(AttributeMask::OTHER)
     }
 
+    /// Like [`AttributeBits::bit`], but `None` if no row group can have the name.
+    pub(super) fn bit_if_met(&self, name: &str) -> Option<AttributeMask> {
+        let is_full = self.in_order.len() == MAX_NAMES;
+        self.bits.get(name).copied().or(is_full.then_some(AttributeMask::OTHER))
+    }
+
     /// Like [`AttributeBits::bit`], but first assigns the name a bit if one is free.
     pub(super) fn learn(&mut self, name: &str) -> AttributeMask {
         let mut bit = self.bit(name);

@@ -51,6 +51,8 @@ struct HubReport {
 struct LogDates {
     fold: FoldNumber,
     date: Option<Date>,
+    /// When that date was first heard.
+    heard: Instant,
     doubtful_times: Vec<DateSpan>,
 }
 
@@ -187,6 +189,11 @@ impl RegionState {
 
     pub(crate) fn date(&self) -> Option<Date> {
         self.dates.date
+    }
+
+    /// The log's date, which moves in steps, carried on to `now`. So no two moments share one.
+    pub(crate) fn running_date(&self, now: Instant) -> Option<Date> {
+        self.dates.date.map(|date| date + (now - self.dates.heard))
     }
 
     /// Refuses a position that the log has skipped. Returns whether it is known not to have.
@@ -352,7 +359,8 @@ impl RegionState {
         let is_dated_later = date.is_some() && fold > self.dates.fold;
         if is_dated_later {
             let doubtful_times = std::mem::take(&mut progress.doubtful_times);
-            self.dates = LogDates { fold, date, doubtful_times };
+            let heard = if date == self.dates.date { self.dates.heard } else { now };
+            self.dates = LogDates { fold, date, heard, doubtful_times };
         }
         let has_moved = fold > self.progress.0.head.fold;
         if has_moved {

@@ -256,7 +256,7 @@ impl Transact {
         transaction.chain_adds();
         if transaction.erases() {
             // The log's date is one that a quorum of hubs agreed on, and this machine's may be wrong.
-            let date = cx.region.view().date().or(cx.region.latest_date(cx.now));
+            let date = cx.region.view().running_date(cx.now).or(cx.region.latest_date(cx.now));
             let undated = || unavailable("this gateway does not know the date yet");
             transaction.record_erasures(date.ok_or_else(undated)?);
         }
