@@ -106,11 +106,12 @@ async function archive({ entity, at, state, isWanted }) {
   });
   if (count === 0) return unasked('It had not been written by this position.');
   const isImported = items[0].position === 1 && await wasImported(entity);
-  const rows = items.toReversed().map(({ position, time, origin, set, remove, forgotten, as_of, set_as_of }) =>
+  const rows = items.toReversed().map(({ position, time, origin, set, remove, erased, forgotten, as_of, set_as_of }) =>
     h('li',
       h('button.link', { 'data-entity': entity, 'data-at': position, title: 'See it as it was then' },
         exactly(position)),
-      h('span', [position === 1 && isImported && 'imported', forgotten && 'history through here is past the retention', remove && 'removed',
+      h('span', [position === 1 && isImported && 'imported', forgotten && 'history through here is past the retention',
+        remove && (erased ? 'erased, with its history before this' : 'removed'),
         as_of && `as of ${as_of}`, set_as_of && `set as of ${set_as_of}`].filter(Boolean).join(', ')),
       list(Object.entries(set ?? {})),
       time && h('time', { datetime: time, title: time }, `${shortly(time)}, from ${origin}`)));

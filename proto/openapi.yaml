@@ -588,6 +588,8 @@ components:
               additionalProperties: false
               properties: {from: {$ref: "#/components/schemas/Field"}}
         remove: {type: boolean, description: First remove the whole entity.}
+        erase: {type: boolean, description: "First remove the whole entity, and hide its history so far. It needs a key and the right to erase, and cannot have a `set_as_of`."}
+        erased_at: {type: string, format: date-time, description: "With `erase`, for a repeat of an erasure that a restore has undone: that erasure's time, which the list of erasures then keeps."}
         set: {$ref: "#/components/schemas/Changes"}
         add: {type: object, additionalProperties: {type: number}}
         copy: {type: object, additionalProperties: {$ref: "#/components/schemas/Field"}}
@@ -860,6 +862,7 @@ components:
               origin: {type: [string, "null"], description: "The region that took it; `null` if `time` is."}
               forgotten: {const: true, description: "This is no change. Any changes through its position are past the retention."}
               remove: {const: true, description: The entity was removed first.}
+              erased: {const: true, description: "That removal was an erasure. A history begins with the last."}
               set: {$ref: "#/components/schemas/Changes"}
               as_of: {$ref: "#/components/schemas/Mark"}
               set_as_of: {$ref: "#/components/schemas/Mark"}
@@ -884,6 +887,7 @@ components:
             properties:
               entity: {$ref: "#/components/schemas/Key"}
               remove: {const: true, description: The entity was removed first.}
+              erased: {const: true, description: "That removal was an erasure. A history begins with the last."}
               set: {$ref: "#/components/schemas/Changes"}
               as_of: {$ref: "#/components/schemas/Mark"}
               set_as_of: {$ref: "#/components/schemas/Mark"}

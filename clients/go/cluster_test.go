@@ -112,8 +112,8 @@ func TestListingsAndSnapshotsGiveAllThatWasWritten(t *testing.T) {
 		changes = append(changes, must(page, err).Items...)
 	}
 	expect(t, changes, []Change{
-		{written[0].Position, false, want[own+"0"], changes[0].Time, "east", false, 0, 0},
-		{removed, true, Values{}, changes[1].Time, "east", false, 0, 0},
+		{written[0].Position, false, want[own+"0"], changes[0].Time, "east", false, 0, 0, false},
+		{removed, true, Values{}, changes[1].Time, "east", false, 0, 0, false},
 	})
 	expect(t, must(client.Read(ctx, AtTime(changes[1].Time), []string{own})).Position >= removed, true)
 }

@@ -27,7 +27,7 @@ type ID struct {
 	Sequence uint64
 }
 
-// Write is what an entry did to one entity. Removed and Set are as in a [Change].
+// Write is what an entry did to one entity. Removed, Erased and Set are as in a [Change].
 type Write struct {
 	Entity  string
 	Removed bool
@@ -38,6 +38,7 @@ type Write struct {
 	// Values and Marks are the whole entity just after the entry, in a watch with Values.
 	Values Values
 	Marks  Marks
+	Erased bool
 }
 
 // Progress says that nothing else matched through its position.
@@ -66,6 +67,7 @@ func (p SnapshotPage) ResumeAfter() (Position, bool) { return p.Position, !p.Mor
 type writeJSON struct {
 	Entity  string
 	Remove  bool
+	Erased  bool
 	Set     map[string]value
 	AsOf    int64 `json:"as_of"`
 	SetAsOf int64 `json:"set_as_of"`
@@ -77,7 +79,7 @@ func (w writeJSON) write() Write {
 	for name, it := range w.Set {
 		set[name] = it.any
 	}
-	write := Write{Entity: w.Entity, Removed: w.Remove, Set: set, AsOf: w.AsOf, SetAsOf: w.SetAsOf}
+	write := Write{Entity: w.Entity, Removed: w.Remove, Set: set, AsOf: w.AsOf, SetAsOf: w.SetAsOf, Erased: w.Erased}
 	if w.Values != nil {
 		write.Values, write.Marks = w.Values.values(), w.Values.marks()
 	}

@@ -129,6 +129,8 @@ type Change struct {
 	Forgotten bool
 	// AsOf and SetAsOf are as in a [Write].
 	AsOf, SetAsOf int64
+	// Erased says that the removal was an erasure, so forget whatever you have kept of the entity's past.
+	Erased bool
 }
 
 type historyReply struct {
@@ -145,7 +147,7 @@ type historyReply struct {
 func (r historyReply) page() Page[Change] {
 	page := Page[Change]{Position: r.Position, Next: r.Next}
 	for _, it := range r.Changes {
-		page.Items = append(page.Items, Change{it.Position, it.Remove, it.write().Set, it.Time, it.Origin, it.Forgotten, it.AsOf, it.SetAsOf})
+		page.Items = append(page.Items, Change{it.Position, it.Remove, it.write().Set, it.Time, it.Origin, it.Forgotten, it.AsOf, it.SetAsOf, it.Erased})
 	}
 	return page
 }

@@ -12,6 +12,7 @@ type Update struct {
 	entity string
 	from   *Field
 	remove bool
+	erase  bool
 	edits  []edit
 	// Each of these is empty, or has the one field that gives the mark.
 	asOf, setAsOf object
@@ -34,6 +35,9 @@ func EntityFrom(entity, attribute string) Update { return Update{from: &Field{en
 
 // Remove removes the whole entity, before any other change in the same update.
 func Remove(key string) Update { return Update{entity: key, remove: true} }
+
+// Erase is like Remove, but the entity's history so far goes too. See [Client.Erase].
+func Erase(key string) Update { return Update{entity: key, remove: true, erase: true} }
 
 // Set gives an attribute a value. Nil removes it.
 func (u Update) Set(attribute string, value any) Update {
@@ -84,6 +88,9 @@ func (u Update) split(mark object) []object {
 	}
 	if u.remove {
 		write["remove"] = true
+	}
+	if u.erase {
+		write["erase"] = true
 	}
 	writes, kinds := []object{write}, map[string]string{}
 	for _, it := range u.edits {

@@ -32,6 +32,9 @@ pub(crate) struct TokenArgs {
     /// It may write the keys that start like this. That does not let it read them
     #[arg(long, value_name = "PREFIX", group = "rights")]
     write: Vec<Key>,
+    /// It may erase the keys that start like this, with their histories. --write does not let it
+    #[arg(long, value_name = "PREFIX", group = "rights")]
+    erase: Vec<Key>,
     /// It may see status and metrics, which name the hottest entities
     #[arg(long, group = "rights")]
     monitor: bool,
@@ -84,11 +87,21 @@ pub(crate) enum SecretsCommand {
 }
 
 pub(crate) fn token(context: &GlobalArgs, args: TokenArgs) -> Result<Exit> {
-    let TokenArgs { holder, read, write, monitor, admin, valid, connections, calls_per_s, ids_mib } =
-        args;
+    let TokenArgs {
+        holder,
+        read,
+        write,
+        erase,
+        monitor,
+        admin,
+        valid,
+        connections,
+        calls_per_s,
+        ids_mib,
+    } = args;
     let (cluster, secrets) = (read_cluster(&context.cluster_path()?)?, context.secrets()?);
     ensure!(cluster.is_secure(), "this cluster is not secured, and takes calls with no token");
-    let rights = Rights { read, write, monitor, admin };
+    let rights = Rights { read, write, erase, monitor, admin };
     let ids_kib = ids_mib.and_then(|mib| NonZeroU32::new(mib << 10));
     let quota = Quota { connections: NonZeroU32::new(connections), calls_per_s, ids_kib };
     let expires = SystemTime::now() + valid;

@@ -34,6 +34,7 @@
 //! | read by key | [`Client::get`], [`Client::read`] |
 //! | find entities by their values | [`Client::search`] |
 //! | list an entity's past writes | [`Client::history`] |
+//! | remove an entity with its history | [`Client::erase`] |
 //! | follow changes as they commit | [`Client::watch`] |
 //!
 //! # Consistency
@@ -81,6 +82,7 @@ mod calls;
 mod client;
 mod config;
 mod discovery;
+mod erasures;
 mod error;
 mod forgotten;
 mod hedge;
@@ -110,7 +112,7 @@ pub use pending_values::announcement;
 pub use prepared::PreparedRequest;
 pub use saved_id::SavedId;
 pub use transact::{Attempt, PIPELINED_RUNS, Transacted};
-pub use updates::{PlainUpdate, Update, When, all, any, remove, update, update_from, when};
+pub use updates::{PlainUpdate, Update, When, all, any, erase, remove, update, update_from, when};
 pub use watch::{Event, Watch};
 
 /// Nothing that can panic runs under this crate's locks.

@@ -2,7 +2,7 @@
 
 use meridian_model::api::{At, Call, PageToken, Reply};
 use meridian_model::query::{Change, EntityState, Search};
-use meridian_model::{Key, Position, ScanCursor, limits};
+use meridian_model::{Erasure, Key, Position, ScanCursor, erasure, limits};
 
 use crate::calls::wrong_reply;
 use crate::transact::require_outside_transaction;
@@ -115,7 +115,19 @@ impl Client {
         })
     }
 
-    /// Lists an entity's writes, oldest first, each with its position, time and origin.
+    /// Lists the last [erasure](Client::erase) of each entity whose key starts with `prefix`.
+    pub fn erasures(&self, prefix: impl Into<Key>) -> Pages<Erasure> {
+        let query =
+            PagedQuery::Scan { prefix: erasure::ledger_prefix(&prefix.into()), marks: false };
+        Pages::new(self, query, |reply| {
+            let Reply::Scan { position, entities, .. } = reply else { return None };
+            let items = entities.iter().filter_map(|(_, state)| Erasure::from_ledger(state));
+            Some(Page { position, items: items.collect(), next: None, count: None })
+        })
+    }
+
+    /// Lists an entity's writes, oldest first, each with its position, time and origin. If the entity
+    /// has been erased, the first is its last [erasure](meridian_model::Write::is_erasure).
     pub fn history(&self, entity: impl Into<Key>) -> Pages<Change> {
         Pages::new(self, PagedQuery::History(entity.into()), |reply| match reply {
             Reply::History { position, changes, next_page } => {

@@ -4,10 +4,10 @@ use std::collections::BTreeSet;
 
 use meridian_model::api::{Error, PlainWrite};
 use meridian_model::{
-    AsOf, Changes, Condition, Edit, Field, Key, Name, Test, Value, WriteIntent, WriteTarget,
+    AsOf, Changes, Condition, Edit, Erase, Field, Key, Name, Test, Value, WriteIntent, WriteTarget,
 };
 
-/// Changes to one entity, started by [`update`], [`update_from`] or [`remove`].
+/// Changes to one entity, started by [`update`], [`update_from`], [`remove`] or [`erase`].
 ///
 /// A plain write can only [`set`](Update::set) and [`unset`](Update::unset). The rest needs
 /// [`Client::write_if`](crate::Client::write_if) or [`Client::transact`](crate::Client::transact).
@@ -44,6 +44,12 @@ pub fn update_from(entity: impl Into<Key>, attribute: impl Into<Name>) -> Update
 /// Removes a whole entity. Attributes set by the same update make it anew.
 pub fn remove(entity: impl Into<Key>) -> Update {
     Update(WriteIntent { remove: true, ..update(entity).0 })
+}
+
+/// Erases an entity as part of a transaction: see [`Client::erase`](crate::Client::erase). Attributes
+/// set by the same update make it anew, and are not erased.
+pub fn erase(entity: impl Into<Key>) -> Update {
+    Update(WriteIntent::erasure(entity, Erase::Now))
 }
 
 impl Update {
@@ -122,20 +128,13 @@ impl PlainUpdate {
 }
 
 /// Splits a write wherever it comes back to an attribute, since the cluster takes each once in a write.
-pub(crate) fn in_turn(
-    WriteIntent { target, remove, edits, set_as_of, erase }: WriteIntent,
-) -> Vec<WriteIntent> {
-    let empty = |remove| WriteIntent {
-        target: target.clone(),
-        remove,
-        edits: Vec::new(),
-        set_as_of,
-        erase: erase.filter(|_| remove),
-    };
-    let (mut done, mut last, mut names) = (Vec::new(), empty(remove), BTreeSet::new());
+pub(crate) fn in_turn(mut intent: WriteIntent) -> Vec<WriteIntent> {
+    let edits = std::mem::take(&mut intent.edits);
+    let empty = WriteIntent { remove: false, erase: None, ..intent.clone() };
+    let (mut done, mut last, mut names) = (Vec::new(), intent, BTreeSet::new());
     for (name, edit) in edits {
         if names.contains(&name) {
-            done.push(std::mem::replace(&mut last, empty(false)));
+            done.push(std::mem::replace(&mut last, empty.clone()));
             names.clear();
         }
         names.insert(name.clone());

@@ -31,7 +31,18 @@ from ._types import (
     Transacted,
     Value,
 )
-from ._updates import Condition, Update, When, all_of, any_of, remove, update, update_from, when
+from ._updates import (
+    Condition,
+    Update,
+    When,
+    all_of,
+    any_of,
+    erase,
+    remove,
+    update,
+    update_from,
+    when,
+)
 
 __all__ = [
     "AsyncAttempt",
@@ -71,6 +82,7 @@ __all__ = [
     "When",
     "all_of",
     "any_of",
+    "erase",
     "remove",
     "update",
     "update_from",

@@ -14,7 +14,7 @@ from ._resend import Answer, PreparedRequest, Send, StepResult, Steps, Written, 
 from ._search import EntityPage, Where
 from ._transact import BaseAttempt, require_outside_transaction
 from ._types import Change, Event, Outcome, Page, Snapshot, T, Transacted, Value
-from ._updates import Condition, Update
+from ._updates import Condition, Update, erase
 from ._watch import Cursor
 
 
@@ -84,6 +84,13 @@ class Client(Core[Connections]):
         do. The outcome is true only if it committed.
         """
         return self.settle(self.prepare_write_if(conditions, updates, id=id))
+
+    def erase(self, entity: str) -> int:
+        """Removes an entity, hides its history, and returns the position. It cannot be undone.
+
+        A purge later removes its values from the cluster's files. A token needs the right to erase.
+        """
+        return self.transact(lambda attempt: attempt.write(erase(entity))).position
 
     def transact(
         self, body: Callable[["Attempt"], T], *, recent: bool = False, pipelined: bool = False

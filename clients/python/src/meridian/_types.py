@@ -85,6 +85,8 @@ class Change:
     """The whole entity just after the entry, in a watch with `values`."""
     marks: Marks | None = None
     """Those of `values`."""
+    erased: bool = False
+    """The removal was an erasure, so forget whatever you have kept of the entity's past."""
 
     def apply(self, values: dict[str, Value], marks: Marks) -> None:
         """Makes this change to a whole entity, which a watch with `marks` has given so far."""
@@ -107,8 +109,8 @@ class Change:
         time, forgotten = parse_time(entry), entry.get("forgotten", False)
         given, cells = (json.get("as_of"), json.get("set_as_of")), json.get("values")
         state = (None, None) if cells is None else (_values_of(cells), _marks_of(cells))
-        position = entry["position"]
-        return cls(entity, position, values, removed, time, origin, forgotten, *given, *state)
+        position, rest = entry["position"], (*given, *state, json.get("erased", False))
+        return cls(entity, position, values, removed, time, origin, forgotten, *rest)
 
 
 @dataclass(frozen=True)

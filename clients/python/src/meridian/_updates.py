@@ -105,6 +105,11 @@ def remove(entity: str) -> Update:
     return Update({"entity": entity, "remove": True})
 
 
+def erase(entity: str) -> Update:
+    """Like `remove`, but the entity's history so far goes too. See `Client.erase`."""
+    return Update({"entity": entity, "remove": True, "erase": True})
+
+
 @dataclass(frozen=True)
 class Condition:
     json: Json

@@ -104,6 +104,8 @@ fn write(write: &Write) -> impl Serialize {
     struct WriteJson<T> {
         #[serde(skip_serializing_if = "std::ops::Not::not")]
         remove: bool,
+        #[serde(skip_serializing_if = "std::ops::Not::not")]
+        erased: bool,
         set: T,
         #[serde(skip_serializing_if = "Option::is_none")]
         as_of: Option<Mark>,
@@ -112,7 +114,8 @@ fn write(write: &Write) -> impl Serialize {
     }
 
     let (as_of, set_as_of) = write.changes.precedence().fields();
-    WriteJson { remove: write.removed, set: changes(&write.changes), as_of, set_as_of }
+    let set = LazyObject(|| write.shown_changes().map(|(name, new)| (name, value(new))));
+    WriteJson { remove: write.removed, erased: write.is_erasure(), set, as_of, set_as_of }
 }
 
 #[derive(Serialize)]

@@ -54,13 +54,18 @@ impl<'a> ProtoMessage<'a> for ValueRef<'a> {
 impl ProtoMessage<'_> for Write {
     fn write(&self, out: &mut ProtoWriter<'_>) {
         let (as_of, set_as_of) = self.changes.precedence().fields();
-        out.put(1, &self.entity).put(2, &self.removed).put(3, &self.changes);
-        out.put(4, &as_of).put(5, &set_as_of);
+        out.put(1, &self.entity).put(2, &self.removed);
+        self.shown_changes().for_each(|change| change.put(3, out));
+        out.put(4, &as_of).put(5, &set_as_of).put(6, &self.is_erasure());
     }
 
     fn read(write: &ProtoReader<'_>) -> Decoded<Self> {
         let precedence = Precedence::from_fields(write.get(4)?, write.get(5)?);
-        let changes = write.get::<Changes>(3)?.with_precedence(precedence);
+        let mut changes = write.get::<Changes>(3)?;
+        if write.get(6)? {
+            changes = changes.with_marker();
+        }
+        let changes = changes.with_precedence(precedence);
         Ok(Self { entity: write.get(1)?, removed: write.get(2)?, changes })
     }
 }

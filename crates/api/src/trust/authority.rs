@@ -110,8 +110,8 @@ impl<'a> Authority<'a> {
     ) -> Result<Token> {
         check_holder(holder)?;
         let max = limits::PREFIXES;
-        let are_few = rights.read.len().max(rights.write.len()) <= max;
-        ensure!(are_few, "a token may read {max} prefixes, and write as many");
+        let are_few = [&rights.read, &rights.write, &rights.erase].iter().all(|it| it.len() <= max);
+        ensure!(are_few, "a token may read {max} prefixes, and write or erase as many");
         let claims = Claims {
             holder: holder.into(),
             expires: unix_seconds(expires),

@@ -102,8 +102,9 @@ fn cells((key, state): &(Key, EntityState), is_shown: fn(&&Cell) -> bool) -> Vec
 }
 
 fn write(write: &Write) -> String {
-    let changes = write.changes.iter().map(|(name, new)| format!("{name}={}", json::value(new)));
-    let removal = write.removed.then(|| "(removed)".to_owned());
+    let changes = write.shown_changes().map(|(name, new)| format!("{name}={}", json::value(new)));
+    let removal = if write.is_erasure() { "(erased)" } else { "(removed)" };
+    let removal = write.removed.then(|| removal.to_owned());
     let mark = match write.changes.precedence() {
         Precedence::Unmarked => None,
         Precedence::Yields(mark) => Some(format!("(as of {mark})")),

@@ -9,7 +9,7 @@ use meridian_api::json::Endpoint;
 use meridian_client::{Client, Error};
 use meridian_model::api::{self, Ack, Call, CallResponse};
 use meridian_model::{
-    AsOf, Changes, Condition, Key, Name, Read, SearchRead, Transaction, Value, WriteIntent,
+    AsOf, Changes, Condition, Erase, Key, Name, Read, SearchRead, Transaction, Value, WriteIntent,
 };
 
 use super::repeats::{IdArgs, Origin};
@@ -48,7 +48,7 @@ impl WriteArgs {
 
 const EXAMPLES: &str = "\
 A FIELD is ENTITY.ATTRIBUTE. In a write, [FIELD] is the entity whose key that field holds.
-Removals are applied first; then the changes to each attribute, in the order given.
+Removals and erasures are applied first; then the changes to each attribute, in the order given.
 Conditions, [FIELD] and copies see the state before them all.
 
 Examples:
@@ -98,6 +98,9 @@ struct TransactionParts {
     /// Remove a whole entity
     #[arg(long, value_name = "ENTITY", value_parser = syntax::remove)]
     remove: Vec<WriteIntent>,
+    /// Remove a whole entity with its history, for good
+    #[arg(long, value_name = "ENTITY", value_parser = syntax::key)]
+    erase: Vec<Key>,
     /// Leave this mark on every attribute that it writes, so that no write with an earlier --as-of replaces them
     #[arg(long, value_name = "NUMBER|TIME", value_parser = syntax::as_of)]
     set_as_of: Option<AsOf>,
@@ -108,8 +111,18 @@ struct PartsInOrder(Transaction);
 
 impl FromArgMatches for PartsInOrder {
     fn from_arg_matches(matches: &ArgMatches) -> Result<Self, clap::Error> {
-        let TransactionParts { read, search, hit, conditions, set, add, copy, remove, set_as_of } =
-            TransactionParts::from_arg_matches(matches)?;
+        let TransactionParts {
+            read,
+            search,
+            hit,
+            conditions,
+            set,
+            add,
+            copy,
+            remove,
+            erase,
+            set_as_of,
+        } = TransactionParts::from_arg_matches(matches)?;
         let searches = with_hits(search, hit, matches)?;
         let flags = [("set", set), ("add", add), ("copy", copy)].into_iter();
         let mut edits =
@@ -122,7 +135,8 @@ impl FromArgMatches for PartsInOrder {
             edits.sort_by_key(|(index, _)| *index);
         }
         let edits = edits.into_iter().map(|(_, write)| WriteIntent { set_as_of, ..write });
-        let writes = remove.into_iter().chain(edits).collect();
+        let erasures = erase.into_iter().map(|key| WriteIntent::erasure(key, Erase::Now));
+        let writes = remove.into_iter().chain(erasures).chain(edits).collect();
         Ok(Self(Transaction { reads: read, searches, conditions, writes, ..Default::default() }))
     }
 

@@ -100,6 +100,15 @@ public final class Meridian implements AutoCloseable {
   }
 
   /**
+   * Removes an entity, hides its history, and returns the erasure's position. It cannot be undone.
+   * A purge later removes its values from the cluster's files. A token needs the right to erase the
+   * key.
+   */
+  public long erase(String key) {
+    return writeIf(List.of(), List.of(Update.erase(key)));
+  }
+
+  /**
    * Runs a function, and atomically commits what it wrote if nothing that it read has changed
    * since.
    *

@@ -23,25 +23,28 @@ public final class Update {
   final Field pointer;
 
   final boolean removesEntity;
+  final boolean erasesEntity;
   final List<Edit> edits;
 
   /** A number or a time, under the name {@code as_of} or {@code set_as_of}. */
   final Map<String, Object> marks;
 
   private Update(String key, Field pointer, boolean removesEntity, List<Edit> edits) {
-    this(key, pointer, removesEntity, edits, Map.of());
+    this(key, pointer, removesEntity, false, edits, Map.of());
   }
 
   Update(
       String key,
       Field pointer,
       boolean removesEntity,
+      boolean erasesEntity,
       List<Edit> edits,
       Map<String, Object> marks) {
     this.marks = marks;
     this.key = key;
     this.pointer = pointer;
     this.removesEntity = removesEntity;
+    this.erasesEntity = erasesEntity;
     this.edits = edits;
   }
 
@@ -61,6 +64,11 @@ public final class Update {
   /** Removes the whole entity, before any other change in the same update. */
   public static Update remove(String key) {
     return new Update(Objects.requireNonNull(key, "key"), null, true, List.of());
+  }
+
+  /** Like {@link #remove}, but the entity's history so far goes too: see {@link Meridian#erase}. */
+  public static Update erase(String key) {
+    return new Update(Objects.requireNonNull(key, "key"), null, true, true, List.of(), Map.of());
   }
 
   /** Gives an attribute a {@linkplain Value#of value}. */
@@ -126,7 +134,7 @@ public final class Update {
   private Update withMark(String name, Object mark) {
     var all = new HashMap<>(marks);
     all.put(name, mark);
-    return new Update(key, pointer, removesEntity, edits, all);
+    return new Update(key, pointer, removesEntity, erasesEntity, edits, all);
   }
 
   private Map<String, Object> addMarksTo(Map<String, Object> write) {
@@ -146,7 +154,7 @@ public final class Update {
     var all = new ArrayList<Edit>(edits.size() + added.size());
     all.addAll(edits);
     all.addAll(added);
-    return new Update(key, pointer, removesEntity, all, marks);
+    return new Update(key, pointer, removesEntity, erasesEntity, all, marks);
   }
 
   /** The body of a plain write. */
@@ -187,7 +195,7 @@ public final class Update {
     do {
       Map<String, Object> write = Json.object("entity", entity);
       if (removesEntity && writes.isEmpty()) {
-        write.put("remove", true);
+        write.put(erasesEntity ? "erase" : "remove", true);
       }
       var operandsByKind = new HashMap<String, Map<String, Object>>();
       var named = new HashSet<String>();

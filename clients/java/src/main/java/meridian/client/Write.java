@@ -13,6 +13,8 @@ import java.util.Set;
  * and may have lost on any attribute: see {@link Entity#after}.
  *
  * @param removed whether the whole entity was removed, before the other changes
+ * @param erased whether that removal was an erasure, after which a follower should forget whatever
+ *     it has kept of the entity's past
  * @param set the attributes that were given values
  * @param unset the attributes that were removed
  * @param asOf a plain write's {@link Update#asOf}, as a number
@@ -23,6 +25,7 @@ import java.util.Set;
 public record Write(
     String key,
     boolean removed,
+    boolean erased,
     Map<String, Value> set,
     Set<String> unset,
     OptionalLong asOf,
@@ -34,9 +37,17 @@ public record Write(
     unset = Set.copyOf(unset);
   }
 
-  /** Makes one that has no mark and no values. */
+  /** Makes one that is no erasure, and has no mark and no values. */
   public Write(String key, boolean removed, Map<String, Value> set, Set<String> unset) {
-    this(key, removed, set, unset, OptionalLong.empty(), OptionalLong.empty(), Optional.empty());
+    this(
+        key,
+        removed,
+        false,
+        set,
+        unset,
+        OptionalLong.empty(),
+        OptionalLong.empty(),
+        Optional.empty());
   }
 
   static Write fromJson(String key, JsonObject write) {
@@ -54,6 +65,7 @@ public record Write(
     return new Write(
         key,
         write.isTrue("remove"),
+        write.isTrue("erased"),
         set,
         unset.isEmpty() ? Set.of() : Set.copyOf(unset),
         write.optionalInteger("as_of"),

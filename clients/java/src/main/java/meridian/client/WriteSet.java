@@ -59,7 +59,9 @@ final class WriteSet {
                 ? new Edit.Assign(copy.attribute(), get(copy.source()))
                 : edit);
     Field unresolved = key == null ? update.pointer : null;
-    updates.add(new Update(key, unresolved, update.removesEntity, edits, update.marks));
+    updates.add(
+        new Update(
+            key, unresolved, update.removesEntity, update.erasesEntity, edits, update.marks));
   }
 
   /** What the run has set of the attributes that it read by name. A rehearsal announces that. */

@@ -41,6 +41,7 @@ record Payloads(int share) {
           if (write.removed()) {
             out.writeBooleanField("remove", true);
           }
+          writeErased(out, write);
           writeAttributes(out, "set", write.set(), write.unset());
           if (write.asOf().isPresent()) {
             out.writeNumberField("as_of", write.asOf().getAsLong());
@@ -52,7 +53,7 @@ record Payloads(int share) {
   }
 
   /** An entity as a write left it, or null, which is Kafka's tombstone, if it no longer exists. */
-  String state(Event.Entry entry, Entity entity) {
+  String state(Event.Entry entry, Write write, Entity entity) {
     if (entity.attributes().isEmpty()) {
       return null;
     }
@@ -62,6 +63,7 @@ record Payloads(int share) {
         out -> {
           writeProvenance(out, entry);
           out.writeStringField("entity", entity.key());
+          writeErased(out, write);
           writeAttributes(out, "state", entity.attributes(), Set.of());
         });
   }
@@ -123,6 +125,12 @@ record Payloads(int share) {
       throw new UncheckedIOException(e);
     }
     return text.toString();
+  }
+
+  private static void writeErased(JsonGenerator out, Write write) throws IOException {
+    if (write.erased()) {
+      out.writeBooleanField("erased", true);
+    }
   }
 
   private static void writeProvenance(JsonGenerator out, Event.Entry entry) throws IOException {

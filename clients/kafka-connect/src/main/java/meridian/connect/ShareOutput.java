@@ -56,7 +56,7 @@ final class ShareOutput {
   /** Sends the state in which an entry left each entity that it wrote. */
   void sendStates(Event.Entry entry, Function<Write, Entity> stateAfter)
       throws InterruptedException {
-    sendWrites(entry, write -> payloads.state(entry, stateAfter.apply(write)));
+    sendWrites(entry, write -> payloads.state(entry, write, stateAfter.apply(write)));
   }
 
   private void sendWrites(Event.Entry entry, Function<Write, String> payload)

@@ -2,6 +2,7 @@ package meridian.connect;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertNull;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import java.time.Duration;
@@ -9,8 +10,10 @@ import java.time.Instant;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.Set;
 import meridian.client.Cursor;
+import meridian.client.Entity;
 import meridian.client.Event;
 import meridian.client.Value;
 import meridian.client.Write;
@@ -60,6 +63,23 @@ class ShareOutputTest {
         "entity":"a","remove":true,"set":{"kg":1.0,"note":null}}\
         """,
         recordsOf(writeOf("a")).get(0).value());
+  }
+
+  @Test
+  void anErasureIsNamedInAChangeAndIsATombstoneAmongStates() throws InterruptedException {
+    OptionalLong none = OptionalLong.empty();
+    var erasure = new Write("a", true, true, Map.of(), Set.of(), none, none, Optional.empty());
+    String change = (String) recordsOf(erasure).get(0).value();
+    assertTrue(change.endsWith("\"remove\":true,\"erased\":true,\"set\":{}}"), change);
+
+    var entry =
+        new Event.Entry(
+            9, Optional.empty(), "east", Optional.empty(), List.of(erasure), Cursor.after(9));
+    var before = new Entity("a", Map.of("kg", Value.of(1.0)), Map.of());
+    output.sendStates(entry, before::after);
+    SourceRecord state = batches.takeAll(Duration.ZERO).get(0).records().get(0);
+    assertEquals("a", state.key());
+    assertNull(state.value());
   }
 
   @Test
