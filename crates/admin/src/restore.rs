@@ -3,6 +3,7 @@
 //! 1. The history is staged on the archive's copies. Until the next step, nothing has changed.
 //! 2. One entry begins the log with it.
 //! 3. The archives adopt what they have staged, and the other stores replay that.
+//! 4. The erasures that the history lacks are made again.
 //!
 //! Each step is chosen from the cluster's status, so a restore that was interrupted can be run again.
 
@@ -13,8 +14,10 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, ensure};
 use futures_util::future::{join_all, try_join};
+use meridian_client::{Client, Config};
 use meridian_model::{
-    Cluster, Date, DateSpan, FormerLog, Peer, Position, Restore, RestoredHistory, Shard, StoreKind,
+    Cluster, Date, DateSpan, Edition, Erasure, FormerLog, Peer, Position, Region, Restore,
+    RestoredHistory, Shard, StoreKind,
 };
 use meridian_protocol::status::{Status, StoreActivity, StoreStatus};
 use meridian_protocol::{AdminCommand, RegionHealth, Trouble};
@@ -50,27 +53,31 @@ pub enum RestoreProgress {
 
 type Progress<'a> = &'a (dyn Fn(RestoreProgress) + Sync);
 
-/// Returns once each shard has a copy that has saved the history, and no other is advancing.
+/// Returns once each shard has a copy that has saved the history, no other is advancing, and the cluster
+/// has all of `erasures`. Says how many of those it had to repeat.
 pub async fn restore(
     cluster: &Arc<Cluster>,
     backup: &Arc<Backup>,
-    history: RestoredHistory,
+    (history, erasures): (RestoredHistory, &[Erasure]),
     progress: Progress<'_>,
-) -> Result<Restore> {
+) -> Result<(Restore, usize)> {
     let polled = until_open(cluster).await?;
     let (cluster, earlier) = (&polled.cluster, logged(&polled, history)?);
     polled.adopt_editions()?;
-    ensure!(
-        cluster.editions().written >= meridian_model::Edition::THIRD
-            || !backup.has_marks(history.through),
-        "the backup has writes with an `as_of`, which need edition 3 of the formats; upgrade every \
-         node, and run `meridian upgrade finish`"
-    );
+    if cluster.editions().written < Edition::THIRD {
+        let advice = "which need edition 3 of the formats; upgrade every node, and run `meridian \
+                      upgrade finish`";
+        ensure!(
+            !backup.has_marks(history.through),
+            "the backup has writes with an `as_of`, {advice}"
+        );
+        ensure!(erasures.is_empty(), "there are erasures, {advice}");
+    }
     let stage = async |shard| stage(cluster, backup, (history, shard), progress).await;
     let restore = match earlier {
         Some(restore) => restore,
         None if history.through == Position::ZERO => {
-            return Ok(Restore { history, at: Position::ZERO });
+            return Ok((Restore { history, at: Position::ZERO }, 0));
         }
         None => {
             let staged = for_shards(cluster.shards(StoreKind::Archive), &stage);
@@ -79,6 +86,11 @@ pub async fn restore(
         }
     };
     until_built(cluster, restore, stage, progress).await?;
+    let client = Client::new(Config::for_cluster(cluster, Region(0)).timeout(REQUEST_TIMEOUT));
+    let erased = client.erase_again(erasures).await.context(
+        "the data is restored, but some entities that were erased are back. Let nobody use the \
+         cluster, and run this again",
+    )?;
     until_every_gateway_knows(cluster, restore).await?;
     until_most_hubs_know(cluster, restore).await?;
     ensure!(
@@ -87,7 +99,7 @@ pub async fn restore(
          writes since, which are still in effect. To go back again, restore into a new one",
         history.through
     );
-    Ok(restore)
+    Ok((restore, erased))
 }
 
 async fn until_open(cluster: &Arc<Cluster>) -> Result<ClusterStatus> {

@@ -9,6 +9,7 @@ mod changes;
 mod context;
 #[cfg(feature = "lab")]
 mod demo;
+mod erasure;
 mod heap;
 mod index;
 mod init;
@@ -76,6 +77,11 @@ enum CliCommand {
     Secrets(secrets::SecretsCommand),
     #[command(flatten)]
     Call(Box<calls::CallCommand>),
+    /// Remove entities with their histories, for good.
+    Erase(erasure::EraseArgs),
+    /// List what has been erased.
+    #[command(subcommand)]
+    Erasure(erasure::ErasureCommand),
     /// Write the rows of CSV, JSON Lines or Parquet files as entities.
     Import(transfer::ImportArgs),
     /// Save the entities at one position as Parquet.
@@ -173,6 +179,8 @@ fn run(Cli { context, command }: Cli) -> Exit {
         CliCommand::Token(args) => secrets::token(&context, args),
         CliCommand::Secrets(command) => secrets::run(&context, command),
         CliCommand::Call(call) => context::block_on(calls::run(&context, *call)),
+        CliCommand::Erase(args) => context::block_on(erasure::erase(&context, args)),
+        CliCommand::Erasure(command) => context::block_on(erasure::run(&context, command)),
         CliCommand::Import(args) => transfer::import(&context, args),
         CliCommand::Export(args) => transfer::export(&context, args),
         CliCommand::Status => context::block_on(status::run(&context)),

@@ -1,5 +1,6 @@
 //! `meridian restore`: fills an empty cluster, or a new folder, from a backup.
 
+use std::collections::BTreeSet;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::time::UNIX_EPOCH;
@@ -7,7 +8,7 @@ use std::time::UNIX_EPOCH;
 use anyhow::{Context, Result, bail, ensure};
 use indicatif::HumanBytes;
 use meridian_admin::{CLOCK_SKEW, RestoreProgress};
-use meridian_model::{Attributes, Cluster, Date, Position, Restore, RestoredHistory};
+use meridian_model::{Attributes, Cluster, Date, Erasure, Position, Restore, RestoredHistory};
 use meridian_stores::backup::{Backup, Location};
 use serde_json::json;
 
@@ -15,7 +16,13 @@ use crate::attributes::AttributeArgs;
 use crate::backup::byte_counter;
 use crate::changes::name_obstacles;
 use crate::context::{Exit, GlobalArgs, block_on};
+use crate::erasure::ErasureList;
 use crate::{output, start};
+
+/// What to restore, and the erasures that it must not undo.
+type Plan = (RestoredHistory, Vec<Erasure>);
+/// The entry that began the log, and how many entities were erased again.
+type Restored = (Restore, usize);
 
 #[derive(clap::Args)]
 #[command(after_help = "If it is interrupted, run it again. See docs/operations/backups.md.")]
@@ -29,6 +36,13 @@ pub(crate) struct RestoreArgs {
     /// The last position at or before this time, such as 2027-01-05T14:30:00Z
     #[arg(long, value_name = "TIME", conflicts_with = "at")]
     at_time: Option<Date>,
+    /// What has been erased since the backup was made: a file from `meridian erasure list`, or a
+    /// newer backup. Those entities are erased again
+    #[arg(long, value_name = "FILE|BACKUP")]
+    erasures: Option<String>,
+    /// Say that nothing has been erased since the backup was made
+    #[arg(long, conflicts_with = "erasures")]
+    no_erasures: bool,
     /// Make a folder for `meridian start --dir`, with the backup's indexes unless any are given, and
     /// its transactional attributes unless any are given
     /// [default: fill the empty cluster of --cluster]
@@ -49,6 +63,13 @@ pub(crate) fn run(context: &GlobalArgs, args: RestoreArgs) -> Result<Exit> {
             context.usage_error("a cluster's attributes are in its file: these go with --dir")
         );
     }
+    if args.erasures.is_none() && !args.no_erasures {
+        return Ok(context.usage_error(
+            "a backup still has the entities that were erased after it was made. To erase them \
+             again, give --erasures with a file from `meridian erasure list`, or with a newer \
+             backup. If nothing has been erased since, give --no-erasures",
+        ));
+    }
     let mut backup = Backup::open(&Location::parse(&args.from)?)?;
     if args.vouch {
         backup.vouch();
@@ -57,16 +78,58 @@ pub(crate) fn run(context: &GlobalArgs, args: RestoreArgs) -> Result<Exit> {
     let at_time = args.at_time.map(|time| position_at(&backup, time)).transpose()?;
     let position = args.at.map(Position).or(at_time).unwrap_or(backup.summary.position);
     let history = backup.history(position)?;
-    let (Restore { at, .. }, next) = match &args.dir {
+    let plan = (history, erasures(&backup, args.erasures.as_deref())?);
+    let ((Restore { at, .. }, erased), next) = match &args.dir {
         Some(dir) => {
-            let restore = fill_folder(dir, &args.attributes, has_attributes, &backup, history)?;
+            let restore = fill_folder(dir, &args.attributes, has_attributes, &backup, plan)?;
             (restore, format!(" Serve it with `meridian start --dir {}`.", dir.display()))
         }
-        None => (fill(&Arc::new(context.load_cluster()?), &backup, history)?, String::new()),
+        None => (fill(&Arc::new(context.load_cluster()?), &backup, plan)?, String::new()),
     };
-    let text = format!("Restored through position {position}; the log goes on from {at}.{next}");
-    context.print(&json!({"restored_through": position, "position": at}), &text);
+    let mut text = format!("Restored through position {position}; the log goes on from {at}.");
+    if erased > 0 {
+        text += &format!(
+            " Entities erased again: {erased}. Run `meridian purge` for their old values."
+        );
+    }
+    let json = json!({"restored_through": position, "position": at, "erased_again": erased});
+    context.print(&json, &(text + &next));
     Ok(Exit::Success)
+}
+
+/// Every erasure that the restored cluster must have: those in the backup itself, whatever part of it is
+/// restored, and those in a list or in another backup.
+fn erasures(backup: &Backup, source: Option<&str>) -> Result<Vec<Erasure>> {
+    let mut own = backup.erasures()?;
+    let Some(source) = source else { return Ok(own) };
+    let listed = if source.contains("://") || Path::new(source).is_dir() {
+        let newer = Backup::open(&Location::parse(source)?)?;
+        let (end, needed) = (newer.summary.position, backup.summary.position);
+        ensure!(
+            end >= needed,
+            "--erasures needs a newer backup than --from, but {source} ends at position {end}, \
+             before {needed}"
+        );
+        newer.erasures()?
+    } else {
+        let ErasureList { made, wanted } = ErasureList::read(Path::new(source))?;
+        if let Some(entity) = wanted.first() {
+            bail!(
+                "{source} has no `erased_at` for {entity:?}, so it is not from `meridian erasure list`"
+            );
+        }
+        made
+    };
+    let keys = BTreeSet::from_iter(listed.iter().map(|it| &it.entity));
+    if let Some(lacked) = own.iter().find(|it| !keys.contains(&it.entity)) {
+        output::note(format_args!(
+            "warning: the backup has an erasure of {:?}, and {source} does not. If that is old or \
+             incomplete, give a whole list to `meridian erase --from` after the restore",
+            lacked.entity
+        ));
+    }
+    own.extend(listed);
+    Ok(own)
 }
 
 /// Entries whose times are in the future were merged under a wrong date, perhaps before `time`.
@@ -82,7 +145,11 @@ fn position_at(backup: &Backup, time: Date) -> Result<Position> {
     }
 }
 
-fn fill(cluster: &Arc<Cluster>, backup: &Arc<Backup>, history: RestoredHistory) -> Result<Restore> {
+fn fill(
+    cluster: &Arc<Cluster>,
+    backup: &Arc<Backup>,
+    (history, erasures): Plan,
+) -> Result<Restored> {
     for name in
         backup.summary.attributes.transactional.difference(&cluster.attributes().transactional)
     {
@@ -100,7 +167,8 @@ fn fill(cluster: &Arc<Cluster>, backup: &Arc<Backup>, history: RestoredHistory) 
         }
         RestoreProgress::Note(text) => bar.suspend(|| output::note(text)),
     };
-    let restore = block_on(meridian_admin::restore(cluster, backup, history, &progress));
+    let restore =
+        block_on(meridian_admin::restore(cluster, backup, (history, &erasures), &progress));
     bar.finish_and_clear();
     restore
 }
@@ -111,8 +179,8 @@ fn fill_folder(
     requested: &AttributeArgs,
     has_attributes: bool,
     backup: &Arc<Backup>,
-    history: RestoredHistory,
-) -> Result<Restore> {
+    plan: Plan,
+) -> Result<Restored> {
     let saved = backup.summary.attributes.clone();
     let inherited = if !has_attributes {
         saved
@@ -131,8 +199,7 @@ fn fill_folder(
              restore into a new folder",
             dir.display()
         );
-        *outcome =
-            Some(tokio::task::spawn_blocking(move || fill(&cluster, &backup, history)).await??);
+        *outcome = Some(tokio::task::spawn_blocking(move || fill(&cluster, &backup, plan)).await??);
         Ok(())
     })?;
     restored.context("the restore was interrupted: run it again")

@@ -7,7 +7,7 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, ensure};
 use futures_util::future::select_ok;
-use meridian_model::{Bookmark, Cluster, LogId, LogPoint, Position};
+use meridian_model::{Bookmark, Cluster, LogId, LogPoint, Position, erasure};
 use meridian_stores::backup::Landmark;
 use serde::Deserialize;
 use serde_json::{Value, json};
@@ -66,7 +66,7 @@ pub(crate) async fn first_lost(
     through_any_gateway(cluster, find).await
 }
 
-/// Whether anything has committed after this position. An entry may have no effect, as a resend has none.
+/// Whether anything but erasures has committed after this position. An entry may have no effect, as a resend has none.
 /// If the stream has dropped the entries since, they count.
 pub(crate) async fn has_writes_after(cluster: &Cluster, after: Position) -> Result<bool> {
     let watch = async |gateway: HttpEndpoint<'_>| {
@@ -79,11 +79,13 @@ pub(crate) async fn has_writes_after(cluster: &Cluster, after: Position) -> Resu
             (Download::begin(gateway, &path, None, PATIENCE).await?, Vec::new());
         loop {
             text.extend_from_slice(&events.more().await?);
-            let lines =
-                text.split_inclusive(|byte| *byte == b'\n').filter(|it| it.ends_with(b"\n"));
+            let whole = text.iter().rposition(|byte| *byte == b'\n').map_or(0, |last| last + 1);
+            let whole = Vec::from_iter(text.drain(..whole));
+            let lines = whole.split(|byte| *byte == b'\n');
             for data in lines.filter_map(|line| line.strip_prefix(b"data:")) {
                 let event: Value = serde_json::from_slice(data)?;
-                if event.get("writes").is_some() || event["error"]["code"] == "too_old" {
+                let mut writes = event["writes"].as_array().into_iter().flatten();
+                if !writes.all(is_of_erasure) || event["error"]["code"] == "too_old" {
                     return Ok(true);
                 } else if event["position"].as_u64() >= Some(end.0) {
                     return Ok(false);
@@ -93,6 +95,11 @@ pub(crate) async fn has_writes_after(cluster: &Cluster, after: Position) -> Resu
     };
     let found = through_any_gateway(cluster, watch).await;
     found.context("cannot tell whether the cluster has taken writes since it was restored")
+}
+
+fn is_of_erasure(write: &Value) -> bool {
+    let only_erases = write["erased"] == true && write["set"] == json!({});
+    only_erases || write["entity"].as_str().is_some_and(|it| it.starts_with(erasure::LEDGER_PREFIX))
 }
 
 async fn through_any_gateway<T>(

@@ -142,7 +142,8 @@ pub(crate) fn import(context: &GlobalArgs, args: ImportArgs) -> Result<Exit> {
     });
     let first_bad_rows = progress.finish();
     let imported = imported?;
-    let counts @ ImportCounts { rows, attributes, bad_rows, empty_rows } = imported.counts;
+    let counts @ ImportCounts { rows, attributes, bad_rows, empty_rows, erased_rows } =
+        imported.counts;
     let bookmark = &imported.bookmark;
 
     let position = bookmark.position;
@@ -150,6 +151,10 @@ pub(crate) fn import(context: &GlobalArgs, args: ImportArgs) -> Result<Exit> {
         format!("imported {rows} rows with {attributes} attributes, through position {position}");
     if empty_rows > 0 {
         text += &format!("\n{empty_rows} rows had only a key, and wrote nothing");
+    }
+    if erased_rows > 0 {
+        text +=
+            &format!("\n{erased_rows} rows wrote entities that had been erased; erase those again");
     }
     if bad_rows > 0 {
         text += &format!("\n{bad_rows} bad rows were left out");

@@ -80,6 +80,8 @@ pub(super) struct Census {
     pub entities: u64,
     pub values: u64,
     pub marks: u64,
+    /// Entities of the ledger of erasures, which are not exported.
+    pub erasures: u64,
 }
 
 impl Census {
@@ -101,6 +103,7 @@ impl Census {
         self.entities += other.entities;
         self.values += other.values;
         self.marks += other.marks;
+        self.erasures += other.erasures;
         for (attribute, SeenTypes { types, has_long_integer }) in other.attributes {
             let seen = self.seen(&attribute)?;
             seen.types.extend(types);

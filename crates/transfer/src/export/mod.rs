@@ -19,7 +19,7 @@ use futures_util::{StreamExt, stream};
 use meridian_client::{Client, Event, Start};
 use meridian_model::api::{At, Call, Reply};
 use meridian_model::query::KeyFilter;
-use meridian_model::{Cluster, Key, Position, StoreKind, ValueRef};
+use meridian_model::{Cluster, Key, Position, StoreKind, ValueRef, erasure};
 use meridian_storage::volume::{OutputVolume, Volume};
 
 use self::columns::Census;
@@ -82,6 +82,12 @@ pub async fn export(
         let lost = census.marks;
         observer.note(&format!("{lost} values have marks, which only --marks would keep"));
     }
+    if census.erasures > 0 {
+        let keys = census.erasures;
+        observer.note(&format!(
+            "the record of {keys} erased keys is left out; `meridian erasure list` prints it"
+        ));
+    }
     observer.begin("writing", Some(census.entities));
     write(&file, &census, spools, position, &*observer)
         .with_context(|| format!("cannot write {}", file.display()))?;
@@ -106,7 +112,13 @@ async fn scan(
         let whole = entities.len().saturating_sub(partial.into());
         for (nth, (key, state)) in entities.iter().enumerate() {
             let (mut values, is_last, marks_cell) = (Vec::new(), nth < whole, &mut String::new());
-            for (name, _, value, mark) in state.cell_refs() {
+            // No import could write these.
+            if key.starts_with(erasure::LEDGER_PREFIX) {
+                census.erasures += u64::from(is_last);
+                continue;
+            }
+            census.entities += u64::from(is_last);
+            for (name, _, value, mark) in state.cell_refs().filter(|it| it.0 != erasure::MARKER) {
                 ensure!(name != MARKS_COLUMN, "{key} has an attribute {name:?}; rename it");
                 if let Some(value) = value {
                     census.add(name, value)?;
@@ -122,7 +134,6 @@ async fn scan(
             }
             spool.push(&(key, values, is_last)).with_context(unwritable)?;
         }
-        census.entities += whole as u64;
         observer.advance(whole as u64);
         if !more {
             return Ok((census, spool.finish().with_context(unwritable)?));

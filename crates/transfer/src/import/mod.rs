@@ -8,6 +8,7 @@
 mod batches;
 mod checkpoint;
 mod csv;
+mod erased;
 mod folders;
 mod json_lines;
 mod marks;
@@ -36,6 +37,7 @@ use xxhash_rust::xxh3::xxh3_64;
 
 use self::batches::Batcher;
 use self::checkpoint::Checkpoint;
+use self::erased::ErasedKeys;
 pub use self::marks::parse_as_of;
 use self::sender::Sender;
 use self::source::Source;
@@ -97,6 +99,8 @@ pub struct ImportCounts {
     pub bad_rows: u64,
     /// Rows with nothing but a key. An entity with no attributes does not exist.
     pub empty_rows: u64,
+    /// Those of `rows` whose entities have been erased, and which they have now made again.
+    pub erased_rows: u64,
 }
 
 pub struct Imported {
@@ -132,6 +136,7 @@ pub async fn import(
     if start.has_begun() {
         observer.note("going on from where this import stopped; --restart begins it again");
     }
+    let erased = ErasedKeys::fetch(&connect(None)?, &options.prefix, &*observer).await;
     observer.begin("importing", Some(rows));
 
     let (mut senders, mut queues) = (JoinSet::new(), Vec::new());
@@ -149,7 +154,7 @@ pub async fn import(
     let batcher =
         Batcher::new(attributes, queues, start.acked, start.call_writes, observer.clone());
     let files = options.clone();
-    let reader = spawn_blocking(move || read(&sources, &files, batcher, &*observer));
+    let reader = spawn_blocking(move || read(&sources, &files, batcher, erased, &*observer));
     // One that fails stops the reader. The others finish their calls, which leaves less in doubt.
     let sent: Result<()> = senders.join_all().await.into_iter().collect();
     let but = if resume.restart { ", without --restart," } else { "" };
@@ -167,6 +172,7 @@ fn read(
     sources: &[Source],
     options: &ImportOptions,
     mut batcher: Batcher,
+    mut erased: ErasedKeys,
     observer: &dyn Observer,
 ) -> Result<ImportCounts> {
     let mut counts = ImportCounts::default();
@@ -186,10 +192,15 @@ fn read(
                     seen.insert(hash);
                 }
             }
+            let erased_key = row.as_ref().ok().and_then(|row| erased.find(&row.entity));
             match row.and_then(|row| batcher.writes_of(row, options)) {
                 Ok(writes) if writes.is_empty() => counts.empty_rows += 1,
                 Ok(writes) => {
                     counts.rows += 1;
+                    if let Some(key) = erased_key {
+                        counts.erased_rows += 1;
+                        erased.warn(&key, (&source.path, line), observer);
+                    }
                     counts.attributes += writes.iter().map(|it| it.size.names as u64).sum::<u64>();
                     return batcher.push(writes);
                 }

@@ -9,6 +9,7 @@
 //! They are written in that order, and a shard only ever gains writes. So an interrupted run leaves
 //! the last complete backup intact, and the next goes on from the last whole object.
 
+mod erasures;
 mod gaps;
 mod ids;
 mod location;

@@ -9,7 +9,7 @@ use std::sync::{Arc, Mutex};
 use anyhow::{Context, Result, ensure};
 use bytes::Bytes;
 use itertools::Itertools;
-use meridian_model::{Buckets, Position};
+use meridian_model::{Buckets, Position, erasure};
 
 use super::{BackupSummary, Location};
 use crate::archive::blob_store::{BlobStore, damaged};
@@ -32,6 +32,8 @@ pub(super) struct SavedShard {
     pub(super) dates: Mutex<DateIndex>,
     /// Whether an archive can keep these objects as they are.
     pub(super) is_readable_in_place: bool,
+    /// If not, no object has an entity of the ledger of erasures.
+    pub(super) may_have_ledger: bool,
 }
 
 /// Runs `work` on the shard's catalog, and again on each later one for as long as it fails.
@@ -61,7 +63,7 @@ impl SavedShard {
         buckets: Buckets,
         summary: &BackupSummary,
     ) -> Result<Self> {
-        let Catalog { mark, objects, dates, forgotten, .. } = on_newest(location, Ok)?;
+        let Catalog { mark, objects, dates, forgotten, names, .. } = on_newest(location, Ok)?;
         let (end, is_empty) = (mark.position, summary.position == Position::ZERO);
         ensure!(is_empty || mark.hash.log == summary.log, "it is from another cluster");
         ensure!(end >= summary.position, "it ends at position {end}, before the backup does");
@@ -75,6 +77,7 @@ impl SavedShard {
             objects,
             dates: dates.into(),
             is_readable_in_place: true,
+            may_have_ledger: names.bit_if_met(erasure::ERASED_AT).is_some(),
         })
     }
 

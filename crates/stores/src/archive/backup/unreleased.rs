@@ -133,5 +133,6 @@ fn open_shard(location: &Location, buckets: Buckets) -> Result<SavedShard> {
         objects: objects.into_iter().chain(manifest.objects).map(convert).collect(),
         dates: Default::default(),
         is_readable_in_place: false,
+        may_have_ledger: false,
     })
 }
