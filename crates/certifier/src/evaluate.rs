@@ -179,7 +179,11 @@ impl<'a> InputValues<'a, '_> {
         };
         let is_inside =
             |key| self.transaction.is_in_scope(key) || Bug::WriteOutsideScope.is_planted();
-        let is_reserved = |key| self.guards_reserved_keys && erasure::is_reserved(key);
+        let is_reserved = |key| {
+            self.guards_reserved_keys
+                && erasure::is_reserved(key)
+                && !Bug::PointIntoLedger.is_planted()
+        };
         let is_key = |key: &'a str| {
             (1..=limits::KEY_BYTES).contains(&key.len()) && is_inside(key) && !is_reserved(key)
         };

@@ -12,7 +12,7 @@ use serde::{Deserialize, Serialize};
 use sha2::{Digest, Sha256};
 
 use crate::api::Error;
-use crate::query::{EntityState, KeyFilter};
+use crate::query::{Cell, EntityState, KeyFilter};
 use crate::{
     Changes, Date, Edit, Key, Position, Transaction, Value, ValueRef, Write, WriteIntent,
     WriteTarget, limits,
@@ -131,6 +131,13 @@ impl Write {
     /// Its changes as callers are shown them, which is without the marker.
     pub fn shown_changes(&self) -> impl Iterator<Item = (&str, Option<ValueRef<'_>>)> {
         self.changes.iter().filter(|(name, _)| !(self.removed && *name == MARKER))
+    }
+}
+
+impl EntityState {
+    /// Its cells as callers are shown them, which is without the marker.
+    pub fn shown_cells(&self) -> impl Iterator<Item = &Cell> {
+        self.cells.iter().filter(|cell| cell.value.is_some() || cell.attribute != MARKER)
     }
 }
 

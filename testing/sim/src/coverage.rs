@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 
 use meridian_model::api::{CallResponse, Code, Error, Reply};
-use meridian_model::{Outcome, Peer};
+use meridian_model::{Decline, Outcome, Peer, erasure};
 use meridian_protocol::disk::DiskChange;
 use meridian_protocol::records::Verdict;
 use meridian_protocol::status::{GroupStatus, Status};
@@ -51,6 +51,11 @@ impl PathCoverage {
                 "verdict: rejected, without values"
             }
             Ok(Outcome::Rejected { .. }) => "verdict: rejected",
+            Ok(Outcome::Declined {
+                reason: Decline::WrongType { found: Some(key), .. }, ..
+            }) if key.as_str().is_some_and(erasure::is_reserved) => {
+                "verdict: declined, for a pointer to the ledger"
+            }
             Ok(Outcome::Declined { .. }) => "verdict: declined",
             Ok(Outcome::Expired { .. }) => "verdict: expired",
             Err(DenialReason::TooOld) => "verdict: id forgotten",
@@ -73,6 +78,11 @@ impl PathCoverage {
                 if changes.iter().any(|change| change.forgotten) =>
             {
                 self.note("answer: history, partly forgotten");
+            }
+            Ok(CallResponse { reply: Reply::History { changes, .. }, .. })
+                if changes.iter().any(|change| change.write.is_erasure()) =>
+            {
+                self.note("answer: history, from an erasure");
             }
             Ok(CallResponse { reply: Reply::Events { entries, .. }, .. })
                 if entries.iter().any(|entry| !entry.values.is_empty()) =>

@@ -88,6 +88,10 @@ const FAMILIES: &[SeedFamily] = &[
         "error: a watch knows no marks",
         "verdict: rejected, without values",
     ]),
+    family("erasures", ERASURES, 32, 200).reaching(&[
+        "answer: history, from an erasure",
+        "verdict: declined, for a pointer to the ledger",
+    ]),
     family("runs of writes", RUNS, 8, 200),
     family("deposed leaders", DEPOSED_LEADERS, 96, 96),
     family("hubs older than their stripes", SKEWED_SNAPSHOTS, 20, 50)

@@ -6,8 +6,8 @@ use std::{iter, thread};
 
 use meridian_protocol::planted::{Bug, plant};
 use meridian_sim::{
-    CHAINS, CHANGES, DEPOSED_LEADERS, DISASTERS, Detail, FORGETFUL, LAGS, MARKS, PHANTOMS,
-    REPLACEMENTS, RESHARDS, ROLLBACKS, RUNS, SKEWED_SNAPSHOTS, SNAPSHOTS, erosions, run,
+    CHAINS, CHANGES, DEPOSED_LEADERS, DISASTERS, Detail, ERASURES, FORGETFUL, LAGS, MARKS,
+    PHANTOMS, REPLACEMENTS, RESHARDS, ROLLBACKS, RUNS, SKEWED_SNAPSHOTS, SNAPSHOTS, erosions, run,
 };
 
 /// A small part of the sweep that every change must pass. The search stops at the first catch.
@@ -316,4 +316,14 @@ fn a_large_entity_in_which_late_writes_win() {
 #[test]
 fn a_watch_that_passes_on_writes_which_may_have_lost() {
     assert_caught_from(MARKS, Bug::WatchPastMarks, "knows no marks");
+}
+
+#[test]
+fn a_history_that_goes_back_past_an_erasure() {
+    assert_caught_from(ERASURES, Bug::ForgetSavedErasures, "wrong history");
+}
+
+#[test]
+fn a_write_that_follows_a_pointer_into_the_ledger() {
+    assert_caught_from(ERASURES, Bug::PointIntoLedger, "wrong verdict");
 }

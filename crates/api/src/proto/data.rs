@@ -97,7 +97,9 @@ impl ProtoField<'_> for Selection {
 /// `Entity`.
 impl ProtoMessage<'_> for (Key, EntityState) {
     fn write(&self, out: &mut ProtoWriter<'_>) {
-        out.put(1, &self.0).put(2, &self.1.cells).put(3, &self.1.removed_at);
+        out.put(1, &self.0);
+        self.1.shown_cells().for_each(|cell| cell.put(2, out));
+        out.put(3, &self.1.removed_at);
     }
 
     fn read(entity: &ProtoReader<'_>) -> Decoded<Self> {

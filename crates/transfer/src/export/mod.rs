@@ -118,7 +118,7 @@ async fn scan(
                 continue;
             }
             census.entities += u64::from(is_last);
-            for (name, _, value, mark) in state.cell_refs().filter(|it| it.0 != erasure::MARKER) {
+            for (name, _, value, mark) in state.cell_refs() {
                 ensure!(name != MARKS_COLUMN, "{key} has an attribute {name:?}; rename it");
                 if let Some(value) = value {
                     census.add(name, value)?;

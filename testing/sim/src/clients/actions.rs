@@ -3,9 +3,10 @@
 use std::time::Duration;
 
 use meridian_model::api::{Ack, At, Call, IdempotencyKey, Rehearsal, Reply};
+use meridian_model::erasure::ledger_key;
 use meridian_model::{
-    Condition, Date, Field, Key, Name, Outcome, Position, Read, Selection, Test, Transaction,
-    Value, ValueRef, WriteTarget,
+    Condition, Date, Erase, Field, Key, Name, Outcome, Position, Read, Selection, Test,
+    Transaction, Value, ValueRef, WriteIntent, WriteTarget,
 };
 use meridian_protocol::status::Status;
 
@@ -38,6 +39,8 @@ pub(crate) enum Action {
     SlowSearcher,
     /// Any conditions and edits, with no reads.
     Conditional,
+    /// Erases an entity, by itself or among other writes.
+    Erase,
     Read,
     Search,
     /// One with filters, a sort, attributes or a count.
@@ -94,6 +97,7 @@ impl SimClient {
                 let transaction = self.any_transaction(Vec::new(), true);
                 self.transact(transaction).await;
             }
+            Action::Erase => self.erase().await,
             Action::Read => {
                 let (entities, at) = (self.any_entities(), self.any_snapshot());
                 self.ask(Call::Read { entities, at }, None).await;
@@ -209,6 +213,26 @@ impl SimClient {
             Reply::Transact(outcome) => Some(outcome),
             _ => None,
         }
+    }
+
+    async fn erase(&mut self) {
+        let entity = data::entity(&mut self.rng);
+        let again = Erase::Again(Date::from_micros(self.rng.within(1..=9)));
+        let erasure =
+            WriteIntent::erasure(&*entity, self.rng.pick(&[Erase::Now, Erase::Now, again]));
+        let mut transaction = Transaction::default();
+        if self.rng.chance(0.5) {
+            let inputs = self.rng.chance(0.5);
+            transaction = self.any_transaction(Vec::new(), inputs);
+        }
+        let place = self.rng.below(transaction.writes.len() + 1);
+        transaction.writes.insert(place, erasure);
+        // A later write through this pointer must not reach the ledger.
+        if self.rng.chance(0.2) {
+            let holder = WriteTarget::Key(data::entity(&mut self.rng));
+            transaction.writes.push(data::set(holder, "next", Some(ledger_key(&entity).into())));
+        }
+        self.transact(transaction).await;
     }
 
     /// Retries once on a rejection, from the position and the fresh values that it brought.

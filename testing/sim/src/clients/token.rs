@@ -29,7 +29,7 @@ impl SimToken {
     pub(super) fn draw(rng: &mut SimRng, holder: &str) -> Self {
         let [read, write] =
             [(); 2].map(|()| rng.pick(&PREFIXES).iter().map(|it| Key::from(*it)).collect());
-        let rights = Rights { read, write, ..Rights::default() };
+        let rights = Rights { erase: Vec::clone(&read), read, write, ..Rights::default() };
         // A few requests that are not settled will fill it.
         let ids_kib = NonZeroU32::new(rng.pick(&[0, 1, 1, 2]));
         let claims = json!({

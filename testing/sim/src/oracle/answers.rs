@@ -146,6 +146,10 @@ impl Oracle {
             ) => {
                 let mut pages = self.earlier_pages(open, *at, *position);
                 check_page(changes.len(), *limit, next_page.is_some());
+                if open.context.continues.is_none() {
+                    let writes = self.state.history(entity, *position);
+                    pages.changes = writes.iter().rposition(|it| it.1.is_erasure()).unwrap_or(0);
+                }
                 let changes = self.pass_forgotten(entity, &mut pages, changes);
                 self.check_history(entity, &pages, changes, next_page.is_none());
                 pages.changes += changes.len();
@@ -257,7 +261,7 @@ impl Oracle {
         }
     }
 
-    /// Whether it has a mark and the cluster began in edition 2, or is a watch that must stop at one.
+    /// Whether it has a mark or an erasure and the cluster began in edition 2, or is a watch that must stop at one.
     fn is_stopped_by_a_mark(&self, call: &Call) -> bool {
         match call {
             Call::Events { filter, after: Some(after), options, .. } => {
@@ -267,7 +271,10 @@ impl Oracle {
                 self.plan.marks && *options == WatchOptions::default() && next.is_none_or(is_marked)
             }
             _ => {
-                call.marks().next().is_some() && self.cluster().editions().required < Edition::THIRD
+                let erases =
+                    matches!(call, Call::Transact { transaction, .. } if transaction.erases());
+                (erases || call.marks().next().is_some())
+                    && self.cluster().editions().required < Edition::THIRD
             }
         }
     }

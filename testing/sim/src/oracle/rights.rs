@@ -3,6 +3,7 @@
 use meridian_model::api::Call;
 use meridian_model::{Key, KeyScope, Write};
 
+use super::erasures::LEDGER;
 use super::{OperationId, Oracle, idempotency_key_of};
 use crate::clients::SimToken;
 
@@ -30,7 +31,13 @@ impl Oracle {
         let Some(rights) = self.operations[op].token.as_ref().map(SimToken::rights) else {
             return;
         };
-        let stray = writes.iter().find(|write| !is_under(&rights.write, &write.entity));
+        let is_allowed = |write: &Write| match write.entity.strip_prefix(LEDGER) {
+            Some(erased) => is_under(&rights.erase, erased),
+            None if write.is_erasure() && !is_under(&rights.erase, &write.entity) => false,
+            None if write.is_erasure() && write.shown_changes().next().is_none() => true,
+            None => is_under(&rights.write, &write.entity),
+        };
+        let stray = writes.iter().find(|write| !is_allowed(write));
         assert_eq!(stray, None, "{op:?} wrote outside {rights:?}");
     }
 }
