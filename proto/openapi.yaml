@@ -809,10 +809,12 @@ components:
           value: {$ref: "#/components/schemas/MaybeValue", description: "Only a scan or a snapshot with `marks` has a `null`."}
           version: {$ref: "#/components/schemas/Position", description: "Of its last write, even one that lost; 0 if it was imported, which a read finds at 1."}
           as_of: {$ref: "#/components/schemas/Mark"}
+    Redacted: {const: true, description: "The position is from before a purge, so entities that have been erased since may be missing."}
     Snapshot:
       type: object
       required: [position, entities, bookmark]
       properties:
+        redacted: {$ref: "#/components/schemas/Redacted"}
         position: {$ref: "#/components/schemas/Position"}
         entities: {$ref: "#/components/schemas/Entities"}
         bookmark: {$ref: "#/components/schemas/Bookmark"}
@@ -826,6 +828,7 @@ components:
       type: object
       required: [position, entities, more, partial, bookmark]
       properties:
+        redacted: {$ref: "#/components/schemas/Redacted"}
         position: {$ref: "#/components/schemas/Position"}
         entities: {$ref: "#/components/schemas/Entities"}
         more: {type: boolean}
@@ -850,6 +853,7 @@ components:
       type: object
       required: [position, changes, next_page, bookmark]
       properties:
+        redacted: {$ref: "#/components/schemas/Redacted"}
         position: {$ref: "#/components/schemas/Position"}
         changes:
           type: array
@@ -913,7 +917,7 @@ components:
       properties:
         position: {$ref: "#/components/schemas/Position"}
         agree: {type: boolean}
-        differing: {type: array, items: {enum: [state, terms, changes, tombstones, order]}}
+        differing: {type: array, items: {enum: [state, terms, changes, tombstones, order, unpurged]}}
         copies:
           type: array
           items:
@@ -928,6 +932,7 @@ components:
               changes: {$ref: "#/components/schemas/Digest"}
               tombstones: {$ref: "#/components/schemas/Digest"}
               order: {$ref: "#/components/schemas/Digest"}
+              unpurged: {type: integer, description: "From an archive that has been purged: the writes that still have erased values. It must be 0."}
         bookmark: {$ref: "#/components/schemas/Bookmark"}
         stamp: {$ref: "#/components/schemas/Stamp"}
     Error:

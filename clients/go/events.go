@@ -110,7 +110,7 @@ func (e eventJSON) event(name string, isFirst bool) Event {
 	case "progress":
 		return Progress{e.Position}
 	case "snapshot":
-		return SnapshotPage{e.Entities.snapshot(e.Position), isFirst, e.More, e.Partial}
+		return SnapshotPage{e.Entities.snapshot(e.Position, false), isFirst, e.More, e.Partial}
 	}
 	return nil
 }

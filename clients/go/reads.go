@@ -40,6 +40,8 @@ type Snapshot struct {
 	Entities map[string]Values
 	// Marks has those of the entities that have any. A transaction's reads have none.
 	Marks map[string]Marks
+	// Redacted says that it is from before a purge, so entities that have been erased since may be missing.
+	Redacted bool
 }
 
 type readReply struct {
@@ -47,6 +49,7 @@ type readReply struct {
 	Entities cells
 	Pending  []foundValue
 	Rehearse bool
+	Redacted bool
 }
 
 func readBody(entities, attributes []string) object {
@@ -68,7 +71,7 @@ func (c *Client) Read(ctx context.Context, at At, entities []string, attributes 
 	if err := c.query(ctx, "read", at.into(readBody(entities, attributes)), new(string), &reply); err != nil {
 		return Snapshot{}, err
 	}
-	return reply.Entities.snapshot(reply.Position), nil
+	return reply.Entities.snapshot(reply.Position, reply.Redacted), nil
 }
 
 // Paging says which pages of a listing to give. Its zero value is all of a recent one.
@@ -86,11 +89,14 @@ type Page[T any] struct {
 	Items    []T
 	// Next goes on from here, in this client or another. It is empty on the last page.
 	Next string
+	// Redacted is as in a [Snapshot].
+	Redacted bool
 }
 
 type pageHead struct {
 	Position Position
 	Next     string `json:"next_page"`
+	Redacted bool
 }
 
 func (h pageHead) next() string { return h.Next }
@@ -145,7 +151,7 @@ type historyReply struct {
 }
 
 func (r historyReply) page() Page[Change] {
-	page := Page[Change]{Position: r.Position, Next: r.Next}
+	page := Page[Change]{Position: r.Position, Next: r.Next, Redacted: r.Redacted}
 	for _, it := range r.Changes {
 		page.Items = append(page.Items, Change{it.Position, it.Remove, it.write().Set, it.Time, it.Origin, it.Forgotten, it.AsOf, it.SetAsOf, it.Erased})
 	}

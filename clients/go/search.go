@@ -90,7 +90,7 @@ func (c *Client) Search(ctx context.Context, query Query, paging Paging) iter.Se
 		for reply, err := range pages[searchReply](ctx, c, "search", body, paging) {
 			// Every page has the same count, so it is asked for only once.
 			body["count"], count = false, max(count, reply.Count)
-			if !yield(Hits{Page[string]{reply.Position, reply.Entities, reply.Next}, reply.Values.entities(), count, reply.Values.marks()}, err) {
+			if !yield(Hits{Page[string]{reply.Position, reply.Entities, reply.Next, false}, reply.Values.entities(), count, reply.Values.marks()}, err) {
 				return
 			}
 		}
@@ -134,7 +134,7 @@ func (c *Client) scan(ctx context.Context, question object, paging Paging) iter.
 	}
 	return func(yield func(ScanPage, error) bool) {
 		for reply, err := range pages[scanReply](ctx, c, "scan", outsideTransaction(ctx, maps.Clone(question)), paging) {
-			if !yield(ScanPage{reply.Entities.snapshot(reply.Position), reply.Partial, reply.Next}, err) {
+			if !yield(ScanPage{reply.Entities.snapshot(reply.Position, reply.Redacted), reply.Partial, reply.Next}, err) {
 				return
 			}
 		}

@@ -179,8 +179,8 @@ func (c cells) marks() (all map[string]Marks) {
 	return all
 }
 
-func (c cells) snapshot(position Position) Snapshot {
-	return Snapshot{position, c.entities(), c.marks()}
+func (c cells) snapshot(position Position, redacted bool) Snapshot {
+	return Snapshot{position, c.entities(), c.marks(), redacted}
 }
 
 func (c cells) entities() map[string]Values {

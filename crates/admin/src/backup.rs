@@ -92,7 +92,9 @@ pub async fn back_up(
 
     let _lock = lock(location).with_context(|| format!("cannot write a backup in {location}"))?;
     let shards = cluster.shards(StoreKind::Archive).len() as u16;
-    let last = BackupSource { cluster: cluster.id(), log, shards }.begin(location)?;
+    let purged_through = cluster.serving(StoreKind::Archive).purged_through;
+    let last =
+        BackupSource { cluster: cluster.id(), log, shards, purged_through }.begin(location)?;
     if let Some(position) = last.as_ref().and_then(|last| last.mixed_after) {
         bail!(MixedAfter(position));
     }
@@ -105,8 +107,14 @@ pub async fn back_up(
     {
         BackupSummary { mixed_after: Some(position), ..last.clone() }.write(location)?;
     }
+    let afterwards = ClusterStatus::take(cluster).await;
+    ensure!(
+        afterwards.cluster.serving(StoreKind::Archive).purged_through == purged_through,
+        "the archive was purged meanwhile, so {location} has values that were erased: delete it, and \
+         back up to a new folder"
+    );
     let (start, position) = held?.into_inner();
-    let caveats = caveats_of(&ClusterStatus::take(cluster).await, end).or(caveats_of(&polled, end));
+    let caveats = caveats_of(&afterwards, end).or(caveats_of(&polled, end));
     let confirmed = confirmed.and_then(|_| {
         caveats.as_ref().map(drop).context("no gateway has said what the log was restored from")
     });
@@ -118,6 +126,7 @@ pub async fn back_up(
         position,
         time: time.max(last.and_then(|last| last.time)),
         shards,
+        purged_through,
         attributes: cluster.attributes().clone(),
         mixed_after: None,
         is_verified: true,

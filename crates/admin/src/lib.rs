@@ -15,6 +15,7 @@ pub mod http;
 mod kept_folders;
 mod lost_shards;
 mod moves;
+mod purge;
 mod quorum_read;
 mod rebuild;
 mod restore;
@@ -33,6 +34,7 @@ pub use configuration::{
 pub use diagnosis::{Finding, Symptom, diagnose};
 use meridian_model::ClusterId;
 pub use moves::MoveSummary;
+pub use purge::Purge;
 pub use quorum_read::confirm;
 use rand::RngExt;
 pub use rebuild::rebuild;

@@ -432,6 +432,7 @@ mod tests {
             continues_in_log: false,
             unread_for: None,
             compaction_blocked: None,
+            replay_blocked: None,
         }
     }
 

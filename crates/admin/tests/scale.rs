@@ -152,6 +152,7 @@ fn status(cluster: &Cluster, index: usize, count: u64) -> NodeStatus {
             Status::Store(StoreStatus {
                 unread_for: None,
                 compaction_blocked: None,
+                replay_blocked: None,
                 applied,
                 saved: mark,
                 activity,

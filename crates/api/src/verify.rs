@@ -20,6 +20,16 @@ pub fn sums(digest: Digest) -> impl Iterator<Item = (&'static str, Option<u64>)>
     Digest::NAMES.into_iter().zip(digest.sums())
 }
 
+/// Whether the copies agree, and none has a value that has been purged.
+pub fn is_sound(copies: &[CopyDigest]) -> bool {
+    disagreements(copies).is_empty() && unpurged(copies).next().is_none()
+}
+
+/// The copies that have values which have been purged, and how many writes those are in.
+pub fn unpurged(copies: &[CopyDigest]) -> impl Iterator<Item = (&CopyDigest, u64)> {
+    copies.iter().filter_map(|copy| Some((copy, copy.unpurged.filter(|count| *count > 0)?)))
+}
+
 /// Empty if every digest that two copies both give is the same in both.
 pub fn disagreements(copies: &[CopyDigest]) -> Vec<Disagreement<'_>> {
     let mut given: BTreeMap<&str, BTreeMap<u64, Vec<&CopyDigest>>> = BTreeMap::new();

@@ -106,6 +106,8 @@ enum CliCommand {
     /// Say how long history is kept.
     #[command(subcommand)]
     Retention(retention::RetentionCommand),
+    /// Remove erased entities' values from every file, object and row of the cluster.
+    Purge(erasure::PurgeArgs),
     /// Rebuild a destroyed region from the other two.
     Rebuild(rebuild::RebuildArgs),
     /// Say that a restarted region's disks are intact, so that it need not wait for every region.
@@ -191,6 +193,7 @@ fn run(Cli { context, command }: Cli) -> Exit {
         CliCommand::Reshard(args) => context::block_on(reshard::run(&context, args)),
         CliCommand::Index(command) => context::block_on(index::run(&context, command)),
         CliCommand::Retention(command) => context::block_on(retention::run(&context, command)),
+        CliCommand::Purge(args) => context::block_on(erasure::purge(&context, args)),
         CliCommand::Rebuild(args) => context::block_on(rebuild::run(&context, args)),
         CliCommand::Vouch(args) => context::block_on(vouch::run(&context, args)),
         #[cfg(feature = "lab")]

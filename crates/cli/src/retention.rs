@@ -24,7 +24,7 @@ pub(crate) enum RetentionCommand {
 
 /// `None` is for ever.
 #[derive(Clone, Copy)]
-pub(crate) struct Age(Option<Duration>);
+pub(crate) struct Age(pub(crate) Option<Duration>);
 
 impl FromStr for Age {
     type Err = String;

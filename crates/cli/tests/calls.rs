@@ -169,7 +169,7 @@ async fn verify_fails_and_names_the_copy_that_differs() {
     let shell = Shell::open().await;
     let copy = |region, kind, state, terms| {
         let digest = Digest { state, terms, ..Digest::default() };
-        CopyDigest { region: Region(region), kind, copy: 0, digest }
+        CopyDigest { region: Region(region), kind, copy: 0, digest, unpurged: None }
     };
     assert!(shell.run("verify", 0).await.ends_with("copies agree at position 0\n"));
     let mut copies = vec![

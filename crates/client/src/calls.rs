@@ -15,6 +15,8 @@ pub struct Snapshot {
     pub position: Position,
     /// Each entity, in the order asked. One that does not exist has no values.
     pub entities: Vec<(Key, EntityState)>,
+    /// The position is from before a purge, so entities that have been erased since may be missing.
+    pub redacted: bool,
 }
 
 impl Snapshot {
@@ -158,8 +160,10 @@ impl Client {
         at: At,
     ) -> Result<Snapshot, Error> {
         let entities = entities.into_iter().map(|(key, selection)| (key.into(), selection));
-        match self.call(Call::Read { entities: entities.collect(), at }).await?.reply {
-            Reply::Read { position, entities } => Ok(Snapshot { position, entities }),
+        let api::CallResponse { reply, redacted, .. } =
+            self.call(Call::Read { entities: entities.collect(), at }).await?;
+        match reply {
+            Reply::Read { position, entities } => Ok(Snapshot { position, entities, redacted }),
             _ => Err(wrong_reply()),
         }
     }

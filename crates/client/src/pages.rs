@@ -19,6 +19,8 @@ pub struct Page<T> {
     pub next: Option<PageToken>,
     /// The hits of all pages, for a search that [asks for that](Search::count).
     pub count: Option<u64>,
+    /// See [`Snapshot::redacted`](crate::Snapshot::redacted).
+    pub redacted: bool,
 }
 
 /// A search, a scan or a history, fetched a page at a time. Nothing is sent until [`Pages::next`] or
@@ -62,7 +64,7 @@ impl Client {
     pub fn search(&self, search: Search) -> Pages<Key> {
         Pages::new(self, PagedQuery::Search(search), |reply| match reply {
             Reply::Search { position, entities, next_page, count, .. } => {
-                Some(Page { position, items: entities, next: next_page, count })
+                Some(Page { position, items: entities, next: next_page, count, redacted: false })
             }
             _ => None,
         })
@@ -90,7 +92,7 @@ impl Client {
             Reply::Search { position, entities, next_page, values, count } => {
                 let bare = entities.into_iter().map(|key| (key, EntityState::default()));
                 let items = values.unwrap_or_else(|| bare.collect());
-                Some(Page { position, items, next: next_page, count })
+                Some(Page { position, items, next: next_page, count, redacted: false })
             }
             _ => None,
         })
@@ -111,7 +113,7 @@ impl Client {
     fn scan_pages(&self, prefix: Key, marks: bool) -> Pages<(Key, EntityState)> {
         Pages::new(self, PagedQuery::Scan { prefix, marks }, |reply| {
             let Reply::Scan { position, entities, .. } = reply else { return None };
-            Some(Page { position, items: entities, next: None, count: None })
+            Some(Page { position, items: entities, next: None, count: None, redacted: false })
         })
     }
 
@@ -122,7 +124,13 @@ impl Client {
         Pages::new(self, query, |reply| {
             let Reply::Scan { position, entities, .. } = reply else { return None };
             let items = entities.iter().filter_map(|(_, state)| Erasure::from_ledger(state));
-            Some(Page { position, items: items.collect(), next: None, count: None })
+            Some(Page {
+                position,
+                items: items.collect(),
+                next: None,
+                count: None,
+                redacted: false,
+            })
         })
     }
 
@@ -130,9 +138,13 @@ impl Client {
     /// has been erased, the first is its last [erasure](meridian_model::Write::is_erasure).
     pub fn history(&self, entity: impl Into<Key>) -> Pages<Change> {
         Pages::new(self, PagedQuery::History(entity.into()), |reply| match reply {
-            Reply::History { position, changes, next_page } => {
-                Some(Page { position, items: changes, next: next_page, count: None })
-            }
+            Reply::History { position, changes, next_page } => Some(Page {
+                position,
+                items: changes,
+                next: next_page,
+                count: None,
+                redacted: false,
+            }),
             _ => None,
         })
     }
@@ -205,7 +217,7 @@ impl<T> Pages<T> {
         page.next = page.next.or(next_of_scan);
         (self.page, self.finished) = (page.next.clone(), page.next.is_none());
         self.count = self.count.or(page.count);
-        Ok(Some(Page { count: self.count, ..page }))
+        Ok(Some(Page { count: self.count, redacted: response.redacted, ..page }))
     }
 
     /// Fetches every remaining item into memory.

@@ -310,7 +310,7 @@ impl Attempt {
         }
         if self.transaction.writes.is_empty() {
             self.depend_on(wanted);
-            return Ok(Snapshot { position, entities });
+            return Ok(Snapshot { position, entities, redacted: false });
         }
         self.depend_on(wanted.iter().filter(|(_, what)| *what == Selection::All).cloned());
         let lay_over = |own: &mut OwnWrites<'_>| {
@@ -319,7 +319,7 @@ impl Attempt {
             });
             states.collect()
         };
-        Ok(Snapshot { position, entities: self.with_own_writes(lay_over).await? })
+        Ok(Snapshot { position, entities: self.with_own_writes(lay_over).await?, redacted: false })
     }
 
     /// Adds a condition, which is evaluated at the commit, after the writes so far, and so cannot

@@ -122,7 +122,7 @@ pub(crate) async fn deliver(
         let mut rest = PreparedRequest::from(CallRequest { call, bookmark, timeout });
         rest.follow(prepared);
         let again = match resend::deliver(routes, hedger, &mut rest).await {
-            Ok(CallResponse { reply: Reply::Writes(again), bookmark, stamp })
+            Ok(CallResponse { reply: Reply::Writes(again), bookmark, stamp, redacted: false })
                 if again.len() == pending.len() =>
             {
                 response.bookmark.join(&bookmark);

@@ -317,7 +317,12 @@ async fn writes_to_one_entity_keep_their_order_through_refusals_and_doubt() {
     let error = |code| api::Error::new(code, "no");
     let in_part = |results| {
         let bookmark = meridian_model::Bookmark::at(cluster.file.id(), Position::ZERO);
-        Some(Ok(api::CallResponse { reply: Reply::Writes(results), bookmark, stamp: None }))
+        Some(Ok(api::CallResponse {
+            reply: Reply::Writes(results),
+            bookmark,
+            stamp: None,
+            redacted: false,
+        }))
     };
     let each = [Code::Unknown, Code::Unknown, Code::Invalid, Code::Overloaded];
     let first_acked =

@@ -28,6 +28,9 @@ pub struct CallResponse {
     /// For the ids of the caller's next requests. Only a [`Reply::Writes`] in which no write
     /// succeeded has none.
     pub stamp: Option<Stamp>,
+    /// It is a get, a scan or a history from before a purge, so it may lack entities that have been
+    /// erased since.
+    pub redacted: bool,
 }
 
 impl CallResponse {
@@ -278,6 +281,9 @@ pub struct CopyDigest {
     pub kind: StoreKind,
     pub copy: u8,
     pub digest: Digest,
+    /// For an archive that has been purged: its rows that have values, and come before an erasure that
+    /// the purge covers. It must be 0.
+    pub unpurged: Option<u64>,
 }
 
 /// Makes a request idempotent: a resend gets the first outcome. The client gives the first three

@@ -27,6 +27,9 @@ pub struct Caveats {
     pub doubtful_times: DateSpans,
     /// The entry of each restore in its history. The position just before one was skipped.
     pub restores: BTreeSet<Position>,
+    /// Its history lacks the values that were erased through this position.
+    #[serde(default, skip_serializing_if = "Position::is_zero")]
+    pub purged_through: Position,
 }
 
 impl Caveats {
@@ -35,6 +38,7 @@ impl Caveats {
         Self {
             doubtful_times: &self.doubtful_times | &other.doubtful_times,
             restores: &self.restores | &other.restores,
+            purged_through: self.purged_through.max(other.purged_through),
         }
     }
 }

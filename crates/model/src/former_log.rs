@@ -7,6 +7,7 @@ use std::ops::Range;
 
 use serde::{Deserialize, Serialize};
 
+use crate::codec::Trailing;
 use crate::{Caveats, DateSpans, Position, RequestId, Restore, Timeline, codec};
 
 /// Comes between a restore's numbers and its former log.
@@ -23,6 +24,9 @@ pub struct FormerLog {
     /// Any other name may have taken effect too.
     pub lacks_names: bool,
     pub doubtful_times: DateSpans,
+    /// See [`Caveats::purged_through`]. Absent if that is 0.
+    #[serde(default, skip_serializing_if = "Trailing::is_absent")]
+    pub purged_through: Trailing<Position>,
 }
 
 impl FormerLog {
@@ -72,7 +76,8 @@ impl FormerLog {
         // Any other gap ends at a floor.
         let ends = self.gaps.iter().map(|(_, end)| *end);
         let restores = ends.filter(|end| Timeline::floor_under(*end).next() == *end).collect();
-        Caveats { doubtful_times: self.doubtful_times.clone(), restores }
+        let purged_through = self.purged_through.0.unwrap_or_default();
+        Caveats { doubtful_times: self.doubtful_times.clone(), restores, purged_through }
     }
 
     /// Whether its client may have used this sequence, or a later one. It may have had no token then,

@@ -111,6 +111,10 @@ ordinal! {
 }
 
 impl Position {
+    pub fn is_zero(&self) -> bool {
+        *self == Self::ZERO
+    }
+
     /// Includes skipped positions. To count entries, use [`crate::EntryCounts`].
     pub fn distance_from(self, earlier: Self) -> u64 {
         self.0.saturating_sub(earlier.0)

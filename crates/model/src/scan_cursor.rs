@@ -149,8 +149,12 @@ mod tests {
         let ask = |page| ScanCursor::call("a/".into(), false, 1, page, at, &mut None).unwrap();
         let entities = vec![("a/1".into(), Default::default())];
         let reply = Reply::Scan { position, entities, more: true, partial: false };
-        let first =
-            CallResponse { reply, bookmark: Bookmark::at(ClusterId(1), position), stamp: None };
+        let first = CallResponse {
+            reply,
+            bookmark: Bookmark::at(ClusterId(1), position),
+            stamp: None,
+            redacted: false,
+        };
         let (mut second, _) = ask(ScanCursor::token_after(Some(ask(None).1), &first));
         assert_eq!(second.at_mut().copied(), Some(At::Exactly(position)));
     }

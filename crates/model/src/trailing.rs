@@ -13,6 +13,18 @@ use serde::{Deserialize, Deserializer, Serialize, Serializer};
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Trailing<T>(pub Option<T>);
 
+impl<T> Trailing<T> {
+    pub fn is_absent(&self) -> bool {
+        self.0.is_none()
+    }
+}
+
+impl<T: Default + PartialEq> Trailing<T> {
+    pub fn unless_default(value: T) -> Self {
+        Self((value != T::default()).then_some(value))
+    }
+}
+
 impl<T> Default for Trailing<T> {
     fn default() -> Self {
         Self(None)

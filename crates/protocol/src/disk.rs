@@ -6,7 +6,7 @@ use std::ops::RangeInclusive;
 use std::sync::{Arc, OnceLock};
 
 use bytes::Bytes;
-use meridian_model::{Epoch, Index, Origin};
+use meridian_model::{Epoch, FoldNumber, Index, Origin};
 use serde::{Deserialize, Serialize};
 
 /// Names a tape among those of one role. Every holder of a tape has the same record at each index.
@@ -104,6 +104,9 @@ pub enum DiskChange {
         key: MetadataKey,
         value: Bytes,
     },
+    /// Begins to delete every file that may have the bytes of a record or a value that is gone by now.
+    /// It is for the [cut](crate::LogCut) at this fold, and no sync waits for it.
+    Purge(FoldNumber),
 }
 
 /// Grows with every sync that one boot of a role asks for.

@@ -12,6 +12,7 @@ pub mod flat;
 mod flow;
 pub mod hop;
 mod intervals;
+mod log_cut;
 mod message;
 mod outline;
 pub mod planted;
@@ -32,6 +33,7 @@ pub use departure::{DepartureReason, LeaderDeparture};
 pub use fitness::{Advantage, Fitness, Obstacles};
 pub use flow::{CoresUsage, Demand, FlowMessage, RegionFlow, Subscription};
 pub use intervals::{PeerCounts, SendIntervals};
+pub use log_cut::LogCut;
 pub use message::{
     Agreement, AppendResult, CertifierProgress, ConflictProbe, CorrelationId, DenialReason, Detour,
     DiskClaim, DiskPressure, Distance, ForkCheck, Heartbeat, LastWrite, LeaderHint, Message,

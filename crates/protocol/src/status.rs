@@ -226,6 +226,9 @@ pub struct StoreStatus {
     /// a [`Trouble`], since the copy still applies, saves and answers, and so is ready.
     #[serde(default)]
     pub compaction_blocked: Option<String>,
+    /// Why an archive has lately been unable to read a file for a replay.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub replay_blocked: Option<String>,
 }
 
 /// Whether what a stripe replica or a store holds is known to be from its region's global log.

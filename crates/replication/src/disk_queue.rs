@@ -5,7 +5,7 @@
 
 use std::time::Duration;
 
-use meridian_model::Instant;
+use meridian_model::{FoldNumber, Instant};
 use meridian_protocol::Effect;
 use meridian_protocol::disk::{DiskChange, SyncId};
 
@@ -21,6 +21,7 @@ pub struct DiskQueue {
     deadline: Option<Instant>,
     issued: SyncId,
     issued_at: Instant,
+    purged: FoldNumber,
 }
 
 impl DiskQueue {
@@ -31,6 +32,14 @@ impl DiskQueue {
         }
         self.changes.push(change);
         SyncId(self.issued.0 + 1)
+    }
+
+    /// Pushes a [`DiskChange::Purge`], unless one for as late a cut has been pushed.
+    pub fn purge(&mut self, cut: FoldNumber) {
+        if cut > self.purged {
+            self.purged = cut;
+            self.push(DiskChange::Purge(cut));
+        }
     }
 
     /// The sync that makes everything durable that has been pushed so far.

@@ -9,7 +9,7 @@ use std::task::{Poll, Waker};
 use meridian_model::{LogId, Peer, cost};
 use meridian_protocol::disk::TapeLoad;
 use meridian_protocol::status::Status;
-use meridian_protocol::{Input, Message};
+use meridian_protocol::{Input, LogCut, Message};
 use meridian_storage::failure::RoleFailure;
 use tokio::sync::{oneshot, watch};
 
@@ -36,6 +36,8 @@ pub(crate) enum InboxItem {
     /// For a store.
     Done(Box<meridian_stores::JobDone>),
     StoreTask(StoreTask),
+    /// For a replica, which answers whether its files have nothing from before the cut.
+    Purge(Arc<LogCut>, oneshot::Sender<bool>),
     /// For a hub.
     Returned(Box<meridian_roles::VerdictStage>),
     /// A replica's load has ended, perhaps in failure. That means nothing if it is no longer wanted.

@@ -148,7 +148,7 @@ impl OldCopy {
 }
 
 impl Survey {
-    fn add_postgres(&mut self, cluster: &Cluster, node: usize) -> Result<()> {
+    pub(crate) fn add_postgres(&mut self, cluster: &Cluster, node: usize) -> Result<()> {
         for (role, place) in PgShard::not_placed_on(cluster, node)? {
             match place.leftover().context("cannot look for old copies in PostgreSQL")? {
                 Some(rows) if rows.is_disputed => self.warnings.push(format!(

@@ -94,7 +94,7 @@ impl Supervisor {
         let held_back = cluster.hosted_by(index).filter(is_misplaced).collect();
         let transport = Transport::new(cluster, index, keyring, resources.queues(), &metrics);
         let mut supervisor = Self {
-            admin: Admin::new(index, version, transport, metrics, Arc::clone(&folder.space)),
+            admin: Admin::new(index, version, transport, metrics, &folder),
             clock,
             folder,
             is_saved: true,

@@ -125,7 +125,12 @@ async fn a_quiet_watch_goes_on_at_a_full_node() {
     };
     let no_events = || {
         let reply = Reply::Events { entries: Vec::new(), through: Position(1), more: false };
-        Ok(CallResponse { reply, bookmark: Bookmark::at(ClusterId(1), Position(1)), stamp: None })
+        Ok(CallResponse {
+            reply,
+            bookmark: Bookmark::at(ClusterId(1), Position(1)),
+            stamp: None,
+            redacted: false,
+        })
     };
     let _watch = send(&address, b"GET /v1/watch?after=1 HTTP/1.1\r\n\r\n");
     next_call().await.send(no_events());

@@ -136,7 +136,7 @@ fn a_large_answer_is_encoded_on_another_thread_while_pings_are_answered() {
                     count: None,
                 };
                 let bookmark = Bookmark::at(ClusterId(1), position);
-                caller.send(Ok(CallResponse { reply, bookmark, stamp: None }));
+                caller.send(Ok(CallResponse { reply, bookmark, stamp: None, redacted: false }));
             }
         };
         let mut socket = TcpStream::connect(serve_stub(gateway, 64 << 20).await.0).await.unwrap();

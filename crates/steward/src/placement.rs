@@ -4,9 +4,9 @@ use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet};
 
 use meridian_model::cluster::{
-    Change, ChangeError, Membership, Move, NodeConfig, RoleName, SetPlan,
+    Change, ChangeError, Membership, Move, NodeConfig, RoleName, SetPlan, ShardSet,
 };
-use meridian_model::{Attributes, Cluster, Peer, Region, StoreKind, Stripe};
+use meridian_model::{Attributes, Cluster, Peer, Position, Region, StoreKind, Stripe};
 
 use crate::DiskUse;
 
@@ -215,6 +215,61 @@ impl Placement {
         count: u16,
         attributes: Attributes,
     ) -> Result<(), ChangeError> {
+        let plan = self.plan_set(kind, count, attributes)?;
+        self.apply(Change::Build(plan.into()))
+    }
+
+    /// Adds those of a purge's sets that can be built now. One that has no room waits while other sets
+    /// are changing, since they will give some back.
+    pub fn purge(&mut self, through: Position) -> Result<(), ChangeError> {
+        let mut outcome = Ok(());
+        for kind in StoreKind::ALL {
+            let old = self.cluster.serving(kind).clone();
+            let is_busy =
+                self.cluster.building(kind).is_some() || self.cluster.awaits_retirement(kind);
+            if is_busy || old.purged_through >= through {
+                continue;
+            }
+            let built = self.cluster.may_purge(kind, through).and_then(|()| {
+                let plan = match self.plan_in_place_of(&old) {
+                    Some(plan) => plan,
+                    None => self.plan_set(kind, old.count, old.attributes)?,
+                };
+                self.apply(Change::BuildPurged(plan.into(), through))
+            });
+            outcome = outcome.and(built);
+        }
+        if self.cluster.changing_sets().count() > 0 { Ok(()) } else { outcome }
+    }
+
+    /// Puts each new copy where the old one is, if all fit there, so that the cluster keeps its layout.
+    fn plan_in_place_of(&mut self, old: &ShardSet) -> Option<SetPlan> {
+        let (cluster, mut needed) = (&self.cluster, BTreeMap::<usize, u64>::new());
+        let mut hosts = vec![BTreeSet::new(); old.count.into()];
+        for (role, hosts) in old.roles().zip(&mut hosts) {
+            let copies = cluster.regions().flat_map(|region| cluster.holders(region, role));
+            let own = copies.filter(|it| cluster.postgres(*it).is_none());
+            hosts.extend(own.filter_map(|copy| cluster.eventual_host(copy)));
+            for node in &*hosts {
+                *needed.entry(*node).or_default() += self.sizes.get(&role).copied().unwrap_or(0);
+            }
+        }
+        let fits = |(&node, &bytes): (&usize, &u64)| {
+            cluster.membership(node) == Membership::Member && self.has_room(node, bytes).is_ok()
+        };
+        needed.iter().all(fits).then_some(())?;
+        for (node, bytes) in needed {
+            self.spare_bytes.entry(node).and_modify(|spare| *spare -= bytes);
+        }
+        Some(SetPlan { kind: old.kind, attributes: old.attributes.clone(), hosts })
+    }
+
+    fn plan_set(
+        &mut self,
+        kind: StoreKind,
+        count: u16,
+        attributes: Attributes,
+    ) -> Result<SetPlan, ChangeError> {
         self.cluster.may_build(kind, count.into(), &attributes)?;
         let mut plan = SetPlan { kind, attributes, hosts: vec![BTreeSet::new(); count.into()] };
         let (old, mut added) = (self.cluster.serving(kind), BTreeMap::<usize, u32>::new());
@@ -244,7 +299,7 @@ impl Placement {
         for (node, copies) in added {
             self.spare_bytes.entry(node).and_modify(|spare| *spare -= u64::from(copies) * each);
         }
-        self.apply(Change::Build(plan.into()))
+        Ok(plan)
     }
 
     /// For one more copy of a new shard that `hosts` have, which may need a zone of its own. Each node has

@@ -86,13 +86,17 @@ pub fn discard_released(node: &Path) {
     folders(node).filter(|it| is_released(it)).for_each(|it| drop(fs::remove_dir_all(it)));
 }
 
+pub fn is_set_aside(folder: &Path) -> bool {
+    Reason::of(folder).is_some()
+}
+
 fn is_released(folder: &Path) -> bool {
     folder.join(RELEASED).exists()
 }
 
 fn folders(node: &Path) -> impl Iterator<Item = PathBuf> + use<> {
     let paths = fs::read_dir(node).into_iter().flatten().flatten().map(|entry| entry.path());
-    paths.filter(|path| Reason::of(path).is_some())
+    paths.filter(|path| is_set_aside(path))
 }
 
 #[cfg(test)]

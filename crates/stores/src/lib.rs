@@ -37,7 +37,7 @@ pub use kv::{answers, exchange};
 pub use meridian_storage::engine::MemoryDisk;
 pub use meridian_storage::{Result, ScrubThrottle, StoreError};
 pub use query_meter::{ITEM_WORK, LOOKUP_WORK, QueryMeter};
-pub use replay::{Replay, ReplayedHistory};
+pub use replay::{Replay, ReplayTarget, ReplayedHistory};
 pub use replica::{
     JobClass, JobDone, REPLICA_BYTES, SEEDING_CHUNKS, Spool, StoreJob, StoreReplica,
 };

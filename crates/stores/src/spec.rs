@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use meridian_model::cluster::RoleName;
 use meridian_model::durations::Scaled;
-use meridian_model::{Attributes, Buckets, Cluster, Format, Name, Shard, StoreKind};
+use meridian_model::{Attributes, Buckets, Cluster, Format, Name, Position, Shard, StoreKind};
 use meridian_storage::engine::{EngineTuning, RESERVED};
 
 use crate::{IndexTuning, SaveUrgency};
@@ -19,6 +19,8 @@ pub struct StoreSpec {
     pub attributes: Attributes,
     /// Their names, in the cluster file's order.
     pub regions: Vec<Name>,
+    /// That of its [set](meridian_model::cluster::ShardSet).
+    pub purged_through: Position,
     pub tuning: Tuning,
 }
 
@@ -29,7 +31,8 @@ impl StoreSpec {
         let index =
             cluster.set_of(RoleName::Store(kind, shard)).filter(|_| kind == StoreKind::Index);
         let attributes = index.map_or(cluster.attributes(), |set| &set.attributes).clone();
-        Self { kind, buckets, attributes, regions, tuning }
+        let purged_through = cluster.purge_of(RoleName::Store(kind, shard));
+        Self { kind, buckets, attributes, regions, purged_through, tuning }
     }
 
     pub(crate) fn format(&self) -> Format {

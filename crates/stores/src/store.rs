@@ -10,10 +10,12 @@ use std::time::Duration;
 use bytes::Bytes;
 use meridian_model::codec::DecodeError;
 use meridian_model::query::{Query, QueryAnswer, QueryError};
-use meridian_model::{Buckets, FoldNumber, LogTime, Position, RestoredHistory, StoreKind, Write};
+use meridian_model::{Buckets, FoldNumber, LogTime, Position, RestoredHistory, Write};
 use meridian_protocol::records::{FeedBatch, Watermark};
 
-use crate::{Dataset, QueryMeter, ReplayedHistory, Result, ScrubThrottle, StoreError};
+use crate::{
+    Dataset, QueryMeter, ReplayTarget, ReplayedHistory, Result, ScrubThrottle, StoreError,
+};
 
 /// One thread at a time calls `import`, `apply` or `restore`. Meanwhile one more may `save`, and
 /// any number may do the rest.
@@ -109,14 +111,14 @@ pub trait Store: Send + Sync {
         self.checkpoint_after(after)
     }
 
-    /// An archive's saved writes to `buckets` after a position, for a [`Replay`](crate::Replay) into a
-    /// store of some kind. After 0 they begin with the import. `None` if it has not saved that far, or
-    /// is no archive.
+    /// An archive's saved writes to `buckets` after a position, for a [`Replay`](crate::Replay). After 0
+    /// they begin with the import. `None` if it has not saved that far, or as far as the target is
+    /// purged; or if it is no archive.
     fn replay_after(
         &self,
         _after: Position,
         _buckets: Buckets,
-        _into: StoreKind,
+        _into: ReplayTarget,
     ) -> Result<Option<Box<dyn Checkpoint>>> {
         Ok(None)
     }

@@ -312,7 +312,12 @@ impl Interposer {
             RepliesOnce(reply) => {
                 self.behaviours[gateway] = Healthy;
                 let bookmark = call.request.bookmark.unwrap_or(Bookmark::at(ID, Position::ZERO));
-                call.responder.send(Ok(CallResponse { reply: *reply, bookmark, stamp: None }));
+                call.responder.send(Ok(CallResponse {
+                    reply: *reply,
+                    bookmark,
+                    stamp: None,
+                    redacted: false,
+                }));
             }
         }
     }

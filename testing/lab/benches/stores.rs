@@ -56,7 +56,14 @@ fn measure(
 ) {
     let (folder, regions) = (tempfile::tempdir_in("/var/tmp").unwrap(), vec!["east".into()]);
     let (buckets, attributes) = (Buckets::ALL, Attributes::freight());
-    let spec = StoreSpec { kind, buckets, attributes, regions, tuning };
+    let spec = StoreSpec {
+        kind,
+        buckets,
+        attributes,
+        regions,
+        purged_through: Default::default(),
+        tuning,
+    };
     let opened = meridian_stores::open(&spec, Medium::Folder(folder.path())).unwrap();
     let store = &*opened;
     let dataset = meridian_lab::recipes().open(&freight.recipe().to_string()).unwrap();

@@ -239,7 +239,8 @@ class Core(Generic[AnyConnections]):
         body = given(entities=listed(entities), attributes=selection, **snapshot)
 
         def parse(json: Json) -> Snapshot:
-            return Snapshot(json["position"], parse_entities(json), marks=parse_marks(json))
+            entities, marks, redacted = parse_entities(json), parse_marks(json), "redacted" in json
+            return Snapshot(json["position"], entities, marks=marks, redacted=redacted)
 
         return PreparedRequest(self._session, "read", body, parse)
 
@@ -255,6 +256,6 @@ class Core(Generic[AnyConnections]):
     def _history(self, entity: str, fields: Json) -> PreparedRequest[Page[Change]]:
         def parse(json: Json) -> Page[Change]:
             changes = [Change.parse(entity, it, it) for it in json["changes"]]
-            return Page(json["position"], changes, json["next_page"])
+            return Page(json["position"], changes, json["next_page"], redacted="redacted" in json)
 
         return PreparedRequest(self._session, "history", {"entity": entity, **fields}, parse)

@@ -58,4 +58,5 @@ def parse_hits(json: Json, earlier_count: int | None) -> EntityPage:
 
 def parse_scan(json: Json) -> EntityPage:
     values, marks = parse_entities(json), parse_marks(json)
-    return EntityPage(json["position"], list(values), json["next_page"], values, None, marks)
+    page = json["position"], list(values), json["next_page"]
+    return EntityPage(*page, values, None, marks, redacted="redacted" in json)

@@ -34,6 +34,8 @@ class Snapshot:
     entities: dict[str, dict[str, Value]]
     marks: dict[str, Marks] = field(default_factory=dict, kw_only=True)
     """By key, for the entities that have any. A transaction's reads have none."""
+    redacted: bool = field(default=False, kw_only=True)
+    """It is from before a purge, so entities that have been erased since may be missing."""
 
     def __getitem__(self, entity: str) -> dict[str, Value]:
         return self.entities[entity]
@@ -121,6 +123,8 @@ class Page(Generic[T]):
     items: list[T]
     next: str | None
     """The `page` that goes on from here, in this client or another. `None` on the last."""
+    redacted: bool = field(default=False, kw_only=True)
+    """As in `Snapshot`."""
 
 
 @dataclass(frozen=True)

@@ -50,7 +50,7 @@ impl ClusterStatus {
     }
 
     /// The gateway that has heard from the log most lately.
-    pub(crate) fn newest_gateway(&self) -> Option<(Peer, &GatewayStatus)> {
+    pub fn newest_gateway(&self) -> Option<(Peer, &GatewayStatus)> {
         let gateways = self.roles().filter_map(|(peer, status)| match status {
             Status::Gateway(gateway) => Some((peer, gateway)),
             _ => None,

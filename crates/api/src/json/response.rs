@@ -122,6 +122,9 @@ impl Serialize for ResponseBody<'_> {
         if response.says_read_again() {
             map.serialize_entry("read_again", &true)?;
         }
+        if response.redacted {
+            map.serialize_entry("redacted", &true)?;
+        }
         map.serialize_entry("bookmark", &response.bookmark.to_string())?;
         if let Some(stamp) = response.stamp {
             map.serialize_entry("stamp", &stamp.to_string())?;
@@ -262,12 +265,14 @@ fn declined(position: Position, reason: &Decline, values_omitted: bool) -> Json 
 
 /// Digests are strings, since many readers of JSON would round a 64-bit number.
 fn verification(position: Position, copies: &[CopyDigest], cluster: &Cluster) -> Json {
-    let differing: Vec<_> = verify::disagreements(copies).iter().map(|one| one.digest).collect();
-    let copies = copies.iter().map(|CopyDigest { region, kind, copy, digest }| {
+    let mut differing = Vec::from_iter(verify::disagreements(copies).iter().map(|one| one.digest));
+    differing.extend(verify::unpurged(copies).next().map(|_| "unpurged"));
+    let copies = copies.iter().map(|CopyDigest { region, kind, copy, digest, unpurged }| {
         let mut json = json!({"region": cluster.region_name(*region), "store": kind, "copy": copy});
         for (name, sum) in verify::sums(*digest) {
             json[name] = sum.map(|sum| format!("{sum:016x}")).into();
         }
+        unpurged.iter().for_each(|count| json["unpurged"] = (*count).into());
         json
     });
     json!({

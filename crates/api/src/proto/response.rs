@@ -24,6 +24,8 @@ const ERROR: usize = 15;
 const LEVEL: usize = 13;
 /// The number of `stamp`, in every reply.
 const STAMP_FIELD: usize = 13;
+/// The number of `redacted`, in the replies that have it.
+const REDACTED: usize = 12;
 
 /// The error codes in the order of their numbers, each with the gRPC status that carries it.
 const CODES: [(Code, tonic::Code); 7] = [
@@ -170,6 +172,7 @@ fn write_response(response: &CallResponse, out: &mut ProtoWriter<'_>) {
         Reply::Import { position } => out.put(1, position),
         Reply::Stamp => out,
     };
+    out.put(REDACTED, &response.redacted);
     out.put(STAMP_FIELD, &response.stamp).put(BOOKMARK, &response.bookmark);
 }
 
@@ -209,7 +212,8 @@ fn read_response(number: usize, it: &ProtoReader<'_>) -> Decoded<CallResponse> {
         STAMP => Reply::Stamp,
         _ => return invalid("the reply is missing"),
     };
-    Ok(CallResponse { reply, bookmark: it.get(BOOKMARK)?, stamp: it.get(STAMP_FIELD)? })
+    let redacted = matches!(number, READ | HISTORY | SCAN) && it.get(REDACTED)?;
+    Ok(CallResponse { reply, bookmark: it.get(BOOKMARK)?, stamp: it.get(STAMP_FIELD)?, redacted })
 }
 
 impl<'a> ProtoMessage<'a> for Error {
@@ -276,12 +280,13 @@ impl ProtoMessage<'_> for CopyDigest {
         let Digest { state, terms, changes, tombstones, order } = self.digest;
         out.put(1, &self.region).put(2, &self.kind).put(3, &self.copy);
         out.put(4, &state.map(Fixed64)).put(5, &terms.map(Fixed64)).put(6, &changes.map(Fixed64));
-        out.put(7, &tombstones.map(Fixed64)).put(8, &order.map(Fixed64));
+        out.put(7, &tombstones.map(Fixed64)).put(8, &order.map(Fixed64)).put(9, &self.unpurged);
     }
 
     fn read(copy: &ProtoReader<'_>) -> Decoded<Self> {
         let sum = |number| copy.get::<Option<Fixed64>>(number).map(|sum| sum.map(|it| it.0));
         let digest = Digest::from_sums([sum(4)?, sum(5)?, sum(6)?, sum(7)?, sum(8)?]);
-        Ok(Self { region: copy.get(1)?, kind: copy.get(2)?, copy: copy.get(3)?, digest })
+        let unpurged = copy.get(9)?;
+        Ok(Self { region: copy.get(1)?, kind: copy.get(2)?, copy: copy.get(3)?, digest, unpurged })
     }
 }

@@ -176,8 +176,12 @@ fn a_truncated_conflict_list_says_so_even_when_its_values_are_omitted() {
     for (listed, is_cut) in [(1, false), (2, true)] {
         let reply =
             Reply::Transact(Outcome::rejected(position, vec![conflict.clone(); listed]).abridged());
-        let response =
-            CallResponse { reply, bookmark: Bookmark::at(ClusterId(7), position), stamp: None };
+        let response = CallResponse {
+            reply,
+            bookmark: Bookmark::at(ClusterId(7), position),
+            stamp: None,
+            redacted: false,
+        };
         assert_eq!(json::response(&response, &cluster())["truncated"] == true, is_cut);
     }
 }
@@ -187,8 +191,12 @@ fn a_value_that_is_omitted_cannot_be_taken_for_an_absent_one() {
     let (position, value) = (Position(9), Some("x".repeat(2_000).into()));
     let conflict = Conflict { entity: "a".into(), attribute: None, overtaken_at: position, value };
     let reply = Reply::Transact(Outcome::rejected(position, vec![conflict; 300]).abridged());
-    let response =
-        CallResponse { reply, bookmark: Bookmark::at(ClusterId(7), position), stamp: None };
+    let response = CallResponse {
+        reply,
+        bookmark: Bookmark::at(ClusterId(7), position),
+        stamp: None,
+        redacted: false,
+    };
     let json = json::response(&response, &cluster());
     assert_eq!((&json["values_omitted"], &json["truncated"]), (&true.into(), &true.into()));
     assert_eq!(

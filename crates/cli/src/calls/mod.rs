@@ -149,9 +149,7 @@ impl<'a> CliClient<'a> {
         match &response.reply {
             Reply::Transact(Outcome::Rejected { .. } | Outcome::Declined { .. }) => Exit::Rejected,
             Reply::Transact(Outcome::Expired { .. }) => Exit::Error,
-            Reply::Verify { copies, .. } if !verify::disagreements(copies).is_empty() => {
-                Exit::Error
-            }
+            Reply::Verify { copies, .. } if !verify::is_sound(copies) => Exit::Error,
             _ => Exit::Success,
         }
     }

@@ -77,7 +77,7 @@ impl PagingArgs {
 /// With the bookmark of the call that `client` has just made.
 pub(super) fn response(client: &Client, reply: Reply) -> CallResponse {
     let bookmark = client.bookmark().expect("every answer has a bookmark");
-    CallResponse { reply, bookmark, stamp: client.last_stamp() }
+    CallResponse { reply, bookmark, stamp: client.last_stamp(), redacted: false }
 }
 
 #[derive(clap::Args)]
@@ -150,7 +150,7 @@ impl SearchArgs {
             }
         }
         let pages = client.search_with_values(Search { text: words.join(" "), ..search });
-        let Page { position, items, next, count } =
+        let Page { position, items, next, count, .. } =
             paging.fetch(pages.at(snapshot.choice(&connection))).await?;
         let entities = items.iter().map(|(key, _)| key.clone()).collect();
         let values = has_values.then_some(items);
@@ -242,7 +242,8 @@ pub(crate) struct HistoryArgs {
 impl HistoryArgs {
     pub(super) async fn run(self, client: &Client) -> Result<CallResponse, Error> {
         let pages = client.history(self.entity).at(self.snapshot.choice(&self.connection));
-        let Page { position, items, next, .. } = self.paging.fetch(pages).await?;
-        Ok(response(client, Reply::History { position, changes: items, next_page: next }))
+        let Page { position, items, next, redacted, .. } = self.paging.fetch(pages).await?;
+        let reply = Reply::History { position, changes: items, next_page: next };
+        Ok(CallResponse { redacted, ..response(client, reply) })
     }
 }

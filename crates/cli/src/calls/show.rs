@@ -14,7 +14,7 @@ pub(super) fn response(
     cluster: &Cluster,
     scan: Option<ScanQuestion>,
 ) -> String {
-    let lines = match &response.reply {
+    let mut lines = match &response.reply {
         Reply::Write { position: Some(position) } => vec![format!("written at {position}")],
         Reply::Write { position: None } => {
             vec![format!("in the regional log; to read it: --bookmark {}", response.bookmark)]
@@ -63,6 +63,9 @@ pub(super) fn response(
         Reply::Stamp => Vec::new(),
         Reply::Import { position } => vec![format!("imported at {position}")],
     };
+    if response.redacted {
+        lines.push("redacted: entities that were erased later have been purged from this".into());
+    }
     lines.join("\n")
 }
 
@@ -195,7 +198,10 @@ fn verification(position: Position, copies: &[CopyDigest], cluster: &Cluster) ->
         lines.push(row(name(copy), sums));
     }
     let disagreements = verify::disagreements(copies);
-    if disagreements.is_empty() {
+    for (copy, count) in verify::unpurged(copies) {
+        lines.push(format!("{} has {count} writes with values that were PURGED", name(copy)));
+    }
+    if verify::is_sound(copies) {
         lines.push(format!("all {} copies agree at position {position}", copies.len()));
     }
     for disagreement in disagreements {

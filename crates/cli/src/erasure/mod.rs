@@ -1,6 +1,7 @@
 //! `meridian erase` and `meridian erasure`.
 
 mod list;
+mod purge;
 
 use std::path::PathBuf;
 use std::time::Duration;
@@ -13,6 +14,7 @@ use serde_json::json;
 
 pub(crate) use self::list::ErasureList;
 use self::list::{Line, require_erasable};
+pub(crate) use self::purge::{PurgeArgs, purge};
 use crate::calls::{ConnectionArgs, syntax};
 use crate::context::{Exit, GlobalArgs};
 use crate::output;
@@ -48,6 +50,8 @@ pub(crate) enum ErasureCommand {
         #[command(flatten)]
         connection: ConnectionArgs,
     },
+    /// Count the erasures that have yet to be purged, and list the erased entities that exist again.
+    Status(purge::StatusArgs),
 }
 
 pub(crate) async fn erase(context: &GlobalArgs, args: EraseArgs) -> Result<Exit> {
@@ -93,6 +97,7 @@ pub(crate) async fn erase(context: &GlobalArgs, args: EraseArgs) -> Result<Exit>
 pub(crate) async fn run(context: &GlobalArgs, command: ErasureCommand) -> Result<Exit> {
     match command {
         ErasureCommand::List { prefix, connection } => list(context, prefix, connection).await,
+        ErasureCommand::Status(args) => purge::status(context, args).await,
     }
 }
 

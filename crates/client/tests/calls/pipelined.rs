@@ -10,7 +10,7 @@ use super::*;
 async fn start_with_pending() -> (TestCluster, Client, Client, Position) {
     let (cluster, own, rival) = start().await;
     let version = own.write(update("e").set("n", 1)).await.unwrap();
-    let Snapshot { position, entities } =
+    let Snapshot { position, entities, .. } =
         own.read([("e", Selection::only(["n"]))], At::Recent).await.unwrap();
     let pending =
         vec![(Field::new("e", "n"), Some(2.into())), (Field::new("e", "unread"), Some(9.into()))];

@@ -14,7 +14,7 @@ use std::time::Duration;
 use serde::{Deserialize, Serialize};
 
 use super::{ClusterFile, Peer, RoleName, ShardSet};
-use crate::{Edition, Timeline};
+use crate::{Edition, Position, Timeline};
 
 /// Its encoding is JSON, so it can gain fields that have defaults.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -39,6 +39,9 @@ pub struct Configuration {
     /// While an upgrade is being finished: the edition that is required, and not yet written.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub next_edition: Option<Edition>,
+    /// How far the last purge that has ended went.
+    #[serde(default, skip_serializing_if = "Position::is_zero")]
+    pub purged_through: Position,
 }
 
 /// The default is that of a cluster file.

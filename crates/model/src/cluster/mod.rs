@@ -21,7 +21,7 @@ pub use file::{Attributes, ClusterFile, ClusterId, IndexKind, NodeConfig, RoleNa
 pub use peer::{Peer, StoreKind};
 pub use sets::{SetStage, ShardSet};
 
-use crate::{Bucket, Credentials, Edition, Editions, Lane, Region, Shard, Stripe, codec};
+use crate::{Bucket, Credentials, Edition, Editions, Lane, Position, Region, Shard, Stripe, codec};
 
 /// The merger's voters all talk to each other, so there cannot be many.
 const MAX_REGIONS: usize = 5;
@@ -62,6 +62,7 @@ impl Cluster {
         let config = Configuration {
             retention: None,
             next_edition: None,
+            purged_through: Position::ZERO,
             version: Version::default(),
             hosts: Vec::new(),
             holders: vec![BTreeMap::new(); file.regions.len()],
@@ -112,6 +113,11 @@ impl Cluster {
 
     pub fn retention(&self) -> Option<std::time::Duration> {
         self.config.retention
+    }
+
+    /// See [`Configuration::purged_through`].
+    pub fn purged_through(&self) -> Position {
+        self.config.purged_through
     }
 
     /// No rule differs between the first two editions, so a cluster of the first goes on in the

@@ -11,7 +11,7 @@ use std::fmt;
 use serde::{Deserialize, Serialize};
 
 use super::{Attributes, Cluster, ClusterFile, Peer, RoleName, StoreKind};
-use crate::{Bucket, Buckets, Region, Shard, Stripe};
+use crate::{Bucket, Buckets, Position, Region, Shard, Stripe};
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
@@ -25,6 +25,9 @@ pub struct ShardSet {
     pub passed: BTreeSet<Region>,
     /// An index's are the cluster's, while it serves. No other kind has any.
     pub attributes: Attributes,
+    /// It has never held a value that was written before an erasure at or before this position.
+    #[serde(default, skip_serializing_if = "Position::is_zero")]
+    pub purged_through: Position,
 }
 
 /// A set goes from `Building` to `Serving`, `Retiring` and `Gone`; or is abandoned while it builds.
@@ -55,8 +58,15 @@ impl ShardSet {
     pub(super) fn founding(file: &ClusterFile, kind: StoreKind) -> Self {
         let attributes =
             if kind == StoreKind::Index { file.attributes.clone() } else { Attributes::default() };
-        let (count, passed) = (file.shards.of(kind), BTreeSet::new());
-        Self { kind, first: Shard(0), count, stage: SetStage::Serving, passed, attributes }
+        Self {
+            kind,
+            first: Shard(0),
+            count: file.shards.of(kind),
+            stage: SetStage::Serving,
+            passed: BTreeSet::new(),
+            attributes,
+            purged_through: Position::ZERO,
+        }
     }
 
     pub fn is_founding(&self) -> bool {
@@ -148,6 +158,16 @@ impl Cluster {
 
     pub fn is_being_built(&self, role: Peer) -> bool {
         self.changing_sets().any(|set| set.stage == SetStage::Building && set.has(role))
+    }
+
+    /// That of a store's set. It is 0 for any other role.
+    pub fn purge_of(&self, role: impl Into<RoleName>) -> Position {
+        self.set_of(role).map_or(Position::ZERO, |set| set.purged_through)
+    }
+
+    /// How far every set that has copies is purged.
+    pub fn sets_purged_through(&self) -> Position {
+        self.sets().map(|set| set.purged_through).min().expect("four sets serve")
     }
 
     /// Only the lists of `transactional` attributes are the same in every configuration.

@@ -104,6 +104,14 @@ impl<'a> FlatWrite<'a> {
         (0..count).map(move |_| Self::parse(&mut bytes).or_unreadable())
     }
 
+    /// See [`Write::is_erasure`](meridian_model::Write::is_erasure).
+    #[inline]
+    pub fn is_erasure(&self) -> bool {
+        self.removed
+            && meridian_model::Changes::unpack(self.changes)
+                .any(|it| it.0 == meridian_model::erasure::MARKER)
+    }
+
     #[inline(always)]
     fn parse(bytes: &mut Cursor<'a>) -> Option<Self> {
         let start = *bytes;

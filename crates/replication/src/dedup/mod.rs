@@ -29,7 +29,7 @@ use std::collections::BTreeMap;
 use foldhash::fast::RandomState;
 use indexmap::IndexMap;
 use meridian_model::api::{CallerAddress, IdempotencyKey};
-use meridian_model::{Key, LogExtent, LogTime, RequestId};
+use meridian_model::{Key, LogExtent, LogTime, Position, RequestId};
 use meridian_protocol::DenialReason;
 use meridian_protocol::planted::Bug;
 use meridian_protocol::status::{DedupStatus, QuotaUse};
@@ -53,6 +53,9 @@ pub trait MemorySize: Serialize {
     fn weight(&self) -> usize {
         0
     }
+
+    /// Drops its values, if it is from before an erasure at this position. Its weight must not change.
+    fn drop_values_before(&mut self, _erasure: Position) {}
 }
 
 #[derive(Debug, PartialEq, Eq)]

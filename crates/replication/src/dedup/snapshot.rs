@@ -8,11 +8,11 @@
 use std::collections::BTreeMap;
 use std::ops::Range;
 
-use meridian_model::{Key, codec};
+use meridian_model::{Key, Position, codec};
 use serde::Serialize;
 
 use super::session::ClientSession;
-use super::{DedupTable, QuotaAccount};
+use super::{DedupTable, MemorySize, QuotaAccount};
 
 #[derive(Debug)]
 pub(super) struct IncrementalSnapshot {
@@ -31,24 +31,30 @@ struct AccountCursor {
     sessions: Range<usize>,
     /// What those of them that have changed used to be.
     originals: BTreeMap<usize, Vec<u8>>,
+    /// See [`DedupTable::drop_values_in_snapshot`].
+    erasure: Option<Position>,
 }
 
 impl IncrementalSnapshot {
     /// Call it before a session is changed.
-    pub(super) fn preserve<T: Serialize>(
+    pub(super) fn preserve<T: MemorySize>(
         &mut self,
         account: &str,
         index: usize,
-        session: (&Key, &ClientSession<T>),
+        (client, session): (&Key, &mut ClientSession<T>),
     ) {
         let account = self.accounts.get_mut(account).filter(|it| it.sessions.contains(&index));
-        if let Some(AccountCursor { originals, .. }) = account {
-            originals.entry(index).or_insert_with(|| encode(&session));
+        if let Some(AccountCursor { originals, erasure, .. }) = account {
+            originals.entry(index).or_insert_with(|| encode(&(client, session.after(*erasure))));
         }
     }
 
     /// Call it before any of an account's sessions is removed.
-    pub(super) fn finish_account<T: Serialize>(&mut self, name: &str, account: &QuotaAccount<T>) {
+    pub(super) fn finish_account<T: MemorySize>(
+        &mut self,
+        name: &str,
+        account: &mut QuotaAccount<T>,
+    ) {
         if let Some(cursor) = self.accounts.get_mut(name) {
             let mut encoded = std::mem::take(&mut cursor.start);
             cursor.encode_sessions(account, &mut encoded, usize::MAX);
@@ -59,9 +65,9 @@ impl IncrementalSnapshot {
 
 impl AccountCursor {
     /// Stops once `encoded` has `enough` bytes.
-    fn encode_sessions<T: Serialize>(
+    fn encode_sessions<T: MemorySize>(
         &mut self,
-        account: &QuotaAccount<T>,
+        account: &mut QuotaAccount<T>,
         encoded: &mut Vec<u8>,
         enough: usize,
     ) {
@@ -71,15 +77,25 @@ impl AccountCursor {
             match self.originals.remove(&index) {
                 Some(original) => encoded.extend(original),
                 None => {
-                    let session = account.clients.get_index(index).expect("none has been removed");
-                    codec::encode_into(&session, encoded);
+                    let (client, session) =
+                        account.clients.get_index_mut(index).expect("none has been removed");
+                    codec::encode_into(&(client, session.after(self.erasure)), encoded);
                 }
             }
         }
     }
 }
 
-impl<T: Serialize> DedupTable<T> {
+impl<T: MemorySize> ClientSession<T> {
+    fn after(&mut self, erasure: Option<Position>) -> &Self {
+        if let Some(erasure) = erasure {
+            self.entries_mut().for_each(|entry| entry.outcome.drop_values_before(erasure));
+        }
+        self
+    }
+}
+
+impl<T: MemorySize> DedupTable<T> {
     /// Starts a snapshot of the table, followed by `more`. Until it is finished, only
     /// [`DedupTable::insert`], [`DedupTable::touch`] and the sweeps may change the table.
     /// [`DedupTable::sweep_by_age`] may abandon it.
@@ -99,9 +115,16 @@ impl<T: Serialize> DedupTable<T> {
         let accounts = self.accounts.iter().map(|(name, account)| {
             let start = encode(&(name, account.quota, &account.usage, account.clients.len()));
             let (sessions, originals) = (0..account.clients.len(), BTreeMap::new());
-            (name.clone(), AccountCursor { start, sessions, originals })
+            (name.clone(), AccountCursor { start, sessions, originals, erasure: None })
         });
         self.snapshot = Some(IncrementalSnapshot { encoded, accounts: accounts.collect(), end });
+    }
+
+    /// Has the snapshot that has just been started [drop values](MemorySize::drop_values_before) as it
+    /// goes, both from itself and from the table.
+    pub fn drop_values_in_snapshot(&mut self, erasure: Position) {
+        let accounts = self.snapshot.iter_mut().flat_map(|it| it.accounts.values_mut());
+        accounts.for_each(|cursor| cursor.erasure = Some(erasure));
     }
 
     pub fn has_snapshot(&self) -> bool {
@@ -113,7 +136,7 @@ impl<T: Serialize> DedupTable<T> {
         let IncrementalSnapshot { encoded, accounts, .. } = self.snapshot.as_mut()?;
         let enough = encoded.len().saturating_add(bytes);
         while let Some(mut first) = accounts.first_entry() {
-            let account = self.accounts.get(first.key());
+            let account = self.accounts.get_mut(first.key());
             let cursor = first.get_mut();
             encoded.append(&mut cursor.start);
             if let Some(account) = account {

@@ -61,6 +61,7 @@ impl TestImage {
                 self.records.extend((first.0..).map(Index).zip(records));
             }
             DiskChange::Trim { through, .. } => self.records.retain(|index, _| *index > through),
+            DiskChange::Purge(_) => {}
             DiskChange::Clear { .. } => self.records.clear(),
             DiskChange::Put { key, value, .. } => drop(self.notes.insert(key, value)),
         }

@@ -6,8 +6,8 @@
 use meridian_model::{FoldNumber, Instant, Peer};
 use meridian_protocol::planted::Bug;
 use meridian_protocol::records::{self, FoldLayout};
-use meridian_protocol::{DiskPressure, Effect, Message, SendTo};
-use meridian_replication::RaftGroup;
+use meridian_protocol::{DiskPressure, Effect, LogCut, Message, SendTo};
+use meridian_replication::{CommittedTape, RaftGroup};
 
 use super::{Hub, VerdictStage, hubs, replicas_of};
 use crate::{LogRole, RoleBudget, neighbours};
@@ -26,6 +26,16 @@ impl LogRole for Hub {
 
     fn set_budget(&mut self, budget: RoleBudget) {
         self.budget = budget;
+    }
+
+    fn purge(&mut self, cut: &LogCut) -> bool {
+        let folds = self.merger.group.committed().base().min(self.certifier.tape.base());
+        let is_trimmed = FoldNumber::from(folds) >= cut.fold
+            && cut.is_before_blocks(self.logs.all().map(CommittedTape::base));
+        if is_trimmed {
+            self.disk.purge(cut.fold);
+        }
+        is_trimmed
     }
 
     fn lend(&mut self) -> Option<Box<VerdictStage>> {

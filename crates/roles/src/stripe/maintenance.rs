@@ -7,7 +7,7 @@ use std::collections::{BTreeMap, VecDeque};
 
 use meridian_model::{BatchNumber, FoldNumber, Instant, LogHistory, Region, codec};
 use meridian_protocol::records::{self, BatchRun, CommitBatch, Watermark};
-use meridian_protocol::{DiskPressure, Effect, Message, SendTo};
+use meridian_protocol::{DiskPressure, Effect, LogCut, Message, SendTo};
 use meridian_replication::{CommittedTape, DiskQueue, Tape};
 use serde::{Deserialize, Serialize};
 
@@ -196,6 +196,15 @@ impl LogRole for StripeReplica {
 
     fn set_budget(&mut self, budget: RoleBudget) {
         self.budget = budget;
+    }
+
+    fn purge(&mut self, cut: &LogCut) -> bool {
+        let is_trimmed = FoldNumber::from(self.commit_batches.tape.base()) >= cut.fold
+            && cut.is_before_batches(self.stripe, self.batches.all().map(CommittedTape::base));
+        if is_trimmed {
+            self.disk.purge(cut.fold);
+        }
+        is_trimmed
     }
 }
 

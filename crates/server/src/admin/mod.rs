@@ -4,12 +4,13 @@
 pub mod backups;
 mod configuration;
 pub(crate) mod probes;
+pub mod purge;
 mod single_flight;
 pub(crate) mod status_log;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::atomic::{AtomicBool, Ordering};
-use std::sync::{Arc, Mutex};
+use std::sync::{Arc, Mutex, Weak};
 use std::time::Duration;
 
 use arc_swap::ArcSwapOption;
@@ -31,6 +32,7 @@ use tokio::sync::oneshot;
 
 use self::probes::ProbeAnswer;
 use self::single_flight::SingleFlight;
+use crate::folder::NodeFolder;
 use crate::front::{FrontEnd, health_routes};
 use crate::inbox::InboxItem;
 use crate::lock;
@@ -52,6 +54,8 @@ pub(crate) struct Admin {
     pub(crate) transport: Arc<Transport>,
     pub(crate) metrics: Metrics,
     pub(crate) space: Arc<SpaceMonitor>,
+    /// A request that outlasts the node must not keep its folder locked.
+    folder: Weak<NodeFolder>,
     pub(crate) is_stopping: AtomicBool,
     /// See [`meridian_steward::Agent::is_confirmed`].
     pub(crate) is_confirmed: AtomicBool,
@@ -83,7 +87,7 @@ impl Admin {
         version: &'static str,
         transport: Arc<Transport>,
         metrics: Metrics,
-        space: Arc<SpaceMonitor>,
+        folder: &Arc<NodeFolder>,
     ) -> Arc<Self> {
         let (is_stopping, is_draining, front, folder_sizes, impasses, pages) = Default::default();
         Self {
@@ -91,7 +95,8 @@ impl Admin {
             version,
             transport,
             metrics,
-            space,
+            space: Arc::clone(&folder.space),
+            folder: Arc::downgrade(folder),
             is_stopping,
             is_confirmed: false.into(),
             is_draining,
@@ -126,6 +131,7 @@ impl Admin {
             .route(crate::RECALL_PATH, post(configuration::recall))
             .route(COMMAND_PATH, post(command))
             .merge(backups::routes())
+            .merge(purge::routes())
             .with_state(Arc::clone(self))
             .merge(health_routes(Arc::new(is_serving)))
     }

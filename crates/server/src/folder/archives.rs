@@ -13,10 +13,10 @@ use meridian_model::{Cluster, LogPoint, Peer, StoreKind};
 use meridian_stores::MANIFEST;
 use meridian_stores::s3::S3Folder;
 
-use super::NodeFolder;
 use super::disputes::is_disputed;
 use super::files::write_durably;
 use super::stamps::{ROLE_FILE, RoleOwner, Stamp};
+use super::{NodeFolder, folder_name};
 use crate::old_copies::{OldCopy, Survey};
 
 const RECORD: &str = "archive-url";
@@ -67,16 +67,11 @@ impl NodeFolder {
 
     /// It changes nothing, and blocks for as long as S3 takes.
     pub(crate) fn survey_s3(&self, cluster: &Cluster, node: usize) -> Result<Survey> {
-        let Some(S3Archives { cluster: all, own }) = &self.archives else {
+        let Some(S3Archives { cluster: all, .. }) = &self.archives else {
             return Ok(Survey::default());
         };
         let mut survey = Survey::default();
-        for name in own.folders().with_context(|| format!("cannot look for old copies in {own}"))? {
-            let Ok(role) = RoleName::try_from(name.replacen('-', "/", 1)) else { continue };
-            if cluster.nodes()[node].roles.contains(&role) {
-                continue;
-            }
-            let folder = own.join(&name);
+        for (role, folder) in self.unused_on_s3(cluster, node)? {
             let unreadable = || format!("cannot read the old copy in {folder}, so it is kept");
             let found = self.old_copy(cluster, node, role, &folder).with_context(unreadable)?;
             if let Some(copy) = found {
@@ -103,6 +98,29 @@ impl NodeFolder {
             }
         }
         Ok(survey)
+    }
+
+    /// Those of the roles that have left the node, unless they may hold what the log has lost.
+    pub(super) fn delete_damaged_on_s3(&self, cluster: &Cluster, node: usize) -> Result<()> {
+        for (role, folder) in self.unused_on_s3(cluster, node)? {
+            if !is_disputed(&self.path.join(folder_name(role))) {
+                let failed = || format!("cannot delete the damaged copies in {folder}");
+                folder.delete_damaged().with_context(failed)?;
+            }
+        }
+        Ok(())
+    }
+
+    /// The node's folders on S3 for roles that it does not have.
+    fn unused_on_s3(&self, cluster: &Cluster, node: usize) -> Result<Vec<(RoleName, S3Folder)>> {
+        let Some(S3Archives { own, .. }) = &self.archives else { return Ok(Vec::new()) };
+        let names =
+            own.folders().with_context(|| format!("cannot look for old copies in {own}"))?;
+        let unused = names.into_iter().filter_map(|name| {
+            let role = RoleName::try_from(name.replacen('-', "/", 1)).ok()?;
+            (!cluster.nodes()[node].roles.contains(&role)).then(|| (role, own.join(&name)))
+        });
+        Ok(unused.collect())
     }
 
     /// `None` unless the copy has objects and a sound manifest, is stamped as this role's, and has not diverged from the log.

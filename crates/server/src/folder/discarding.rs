@@ -14,7 +14,7 @@ use super::{NodeFolder, folder_name};
 
 /// A folder is given this extension before it is deleted, so that no role ever finds half of it. If an
 /// earlier one is left, the extension is repeated.
-const DISCARDED: &str = "discarded";
+pub(super) const DISCARDED: &str = "discarded";
 
 /// A copy on S3 or in PostgreSQL has no folder. It is seeded through ones with these extensions.
 pub(crate) const SPOOL: &str = "spool";

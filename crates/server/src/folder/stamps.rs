@@ -69,7 +69,9 @@ impl RoleOwner {
         if let Some(set) = cluster.set_of(me).filter(|set| !set.is_founding()) {
             let lists = IndexKind::ALL.map(|kind| (kind.name(), set.attributes.with(kind)));
             let lists = Vec::from_iter(lists.into_iter().filter(|(_, names)| !names.is_empty()));
-            role += &format!(" of set {:016x}", codec::fingerprint(&(set.first, set.count, lists)));
+            let purge = codec::Trailing::unless_default(set.purged_through);
+            let shape = codec::fingerprint(&(set.first, set.count, lists, purge));
+            role += &format!(" of set {shape:016x}");
         }
         Self { cluster: cluster.id(), config_hash: cluster.config_hash(), role, replica }
     }

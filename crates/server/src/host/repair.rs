@@ -63,7 +63,8 @@ impl Repair {
                 self.read = Some(SiblingRead { changes_after, ..read });
             }
             // A copy that moves on is following the log, so it is not stale.
-            let is_whole = matches!(answer, Ok(QueryAnswer::Digest(_)));
+            let is_whole =
+                matches!(answer, Ok(QueryAnswer::Digest(_) | QueryAnswer::PurgedDigest { .. }));
             self.is_sibling_sound |= is_whole && has_moved;
             if has_moved && answer.is_ok() {
                 self.fruitless_checks = 0;
@@ -186,6 +187,7 @@ mod tests {
             let store = Reporting(StoreStatus {
                 unread_for: None,
                 compaction_blocked: None,
+                replay_blocked: None,
                 applied: mark,
                 saved: mark,
                 activity: StoreActivity::Following,

@@ -81,8 +81,12 @@ impl HostedRole for HostedReplica {
     }
 
     fn take(&mut self, now: Instant, item: InboxItem) {
-        if let InboxItem::Returned(stage) = item {
-            self.role.take_back(now, stage);
+        match item {
+            InboxItem::Returned(stage) => self.role.take_back(now, stage),
+            InboxItem::Purge(cut, reply) => {
+                _ = reply.send(self.role.purge(&cut) && self.disk.purged() >= cut.fold);
+            }
+            _ => {}
         }
     }
 

@@ -75,7 +75,12 @@ impl Service for StubGateway {
 }
 
 fn answer<E>(reply: Reply) -> Result<CallResponse, E> {
-    Ok(CallResponse { reply, bookmark: Bookmark::at(ClusterId(1), Position(1)), stamp: None })
+    Ok(CallResponse {
+        reply,
+        bookmark: Bookmark::at(ClusterId(1), Position(1)),
+        stamp: None,
+        redacted: false,
+    })
 }
 
 struct Connection(BufReader<MaybeTlsStream>);
@@ -410,6 +415,7 @@ async fn a_query_that_outwaits_its_token_is_not_answered() {
     let (position, entities) = (Position(2), vec!["later".into()]);
     let reply = Reply::Search { position, entities, next_page: None, values: None, count: None };
     caller.send(Ok(CallResponse {
+        redacted: false,
         reply,
         bookmark: Bookmark::at(ClusterId(1), position),
         stamp: None,

@@ -64,6 +64,13 @@ impl MemoryDisk {
         rows.chain(media.files.values().map(Bytes::len)).sum()
     }
 
+    /// Every key, value and file that it holds.
+    pub fn contents(&self) -> Vec<Vec<u8>> {
+        let media = lock(&self.0);
+        let rows = media.rows.iter().flat_map(|((key, _), value)| [key.to_vec(), value.to_vec()]);
+        rows.chain(media.files.values().map(|file| file.to_vec())).collect()
+    }
+
     pub fn files(&self) -> MemoryFiles {
         Arc::clone(&lock(&self.0).files)
     }

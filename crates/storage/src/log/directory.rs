@@ -2,7 +2,7 @@
 
 use std::collections::BTreeSet;
 use std::io;
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
 use crate::volume::Volume;
@@ -49,6 +49,19 @@ impl LogDirectory {
     fn numbers(&self, suffix: &str) -> io::Result<BTreeSet<u64>> {
         let number = |path: PathBuf| path.file_name()?.to_str()?.strip_suffix(suffix)?.parse().ok();
         Ok(self.volume.list(&self.path)?.into_iter().filter_map(number).collect())
+    }
+
+    /// Durably removes whatever is left of the files before this one, such as a copy that a crash
+    /// interrupted. None may be needed.
+    pub(super) fn remove_all_before(&self, first: u64) -> io::Result<()> {
+        let number =
+            |path: &Path| path.file_name()?.to_str()?.split_once(EXTENSION)?.0.parse().ok();
+        for path in self.volume.list(&self.path)? {
+            if number(&path).is_some_and(|file: u64| file < first) {
+                self.volume.remove(&path)?;
+            }
+        }
+        self.volume.sync_folder(&self.path)
     }
 
     /// For a file that is no longer needed, so the removal may fail or be undone by a crash.

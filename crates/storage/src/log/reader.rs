@@ -3,6 +3,7 @@
 use std::collections::BTreeMap;
 use std::io::ErrorKind;
 use std::ops::RangeInclusive;
+use std::sync::atomic::AtomicU64;
 use std::sync::{Arc, Mutex, MutexGuard};
 
 use bytes::Bytes;
@@ -25,6 +26,8 @@ const SCRUBBED_BYTES: u32 = 256 << 10;
 pub(super) struct LogReader {
     pub(super) dir: LogDirectory,
     index: Mutex<LogIndex>,
+    /// See [`LogStore::purged`](super::LogStore::purged).
+    pub(super) purged: AtomicU64,
 }
 
 impl LogReader {
@@ -37,7 +40,7 @@ impl LogReader {
         // sync.
         dir.volume.sync_parent(&dir.path).map_err(RoleFailure::of_sync)?;
         let RecoveredLog { index, newest, spares } = recover(&dir)?;
-        let tapes = Arc::new(Self { dir, index: Mutex::new(index) });
+        let tapes = Arc::new(Self { dir, index: Mutex::new(index), purged: AtomicU64::new(0) });
         let writer = LogWriter::new(Arc::clone(&tapes), Arc::clone(space), newest, spares)?;
         Ok((tapes, writer))
     }

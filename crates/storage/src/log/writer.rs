@@ -3,15 +3,19 @@
 //! Files are freed oldest first. A metadata value is copied forward when nothing else keeps its file
 //! alive, and a record only if it keeps [too many dead ones](super::compaction).
 //!
+//! A [purge](DiskChange::Purge) starts a new file, and deletes the earlier ones as they are freed, since a
+//! recycled file keeps its old bytes.
+//!
 //! A write waits for space instead of failing, so a role sees a full disk as a very slow one.
 
 use std::collections::VecDeque;
 use std::io;
 use std::sync::Arc;
+use std::sync::atomic::Ordering;
 use std::time::{Duration, Instant};
 
 use bytes::Bytes;
-use meridian_model::Index;
+use meridian_model::{FoldNumber, Index};
 use meridian_protocol::disk::{DiskChange, TapeRecord};
 
 use super::appender::DirectAppender;
@@ -45,6 +49,8 @@ pub(super) struct LogWriter {
     spares: RecycledFiles,
     /// The file and offset before which no record is live.
     compacted: (u64, u32),
+    /// The cut of a purge that is under way.
+    purging: Option<FoldNumber>,
     /// No other replica has what recovery may drop as torn. So a write is
     /// [confirmed](Self::confirm) durably before it counts.
     pub(super) is_only_copy: bool,
@@ -69,6 +75,8 @@ struct ActiveFile {
 struct RecycledFiles {
     files: VecDeque<(u64, Instant)>,
     freed_at: Instant,
+    /// The first file since the last purge began. No earlier one is reused.
+    first_clean: u64,
 }
 
 impl LogWriter {
@@ -81,7 +89,7 @@ impl LogWriter {
     ) -> Result<Self, RoleFailure> {
         let now = Instant::now();
         let files = spares.into_iter().map(|file| (file, now)).collect();
-        let mut spares = RecycledFiles { files, freed_at: now };
+        let mut spares = RecycledFiles { files, freed_at: now, first_clean: 0 };
         let current = ActiveFile::start(newest + 1, end, &reader.dir, &space, &mut spares)?;
         let oldest = reader.index().files.keys().next().copied().unwrap_or(current.number);
         let (staged, items, compacted) = Default::default();
@@ -94,6 +102,7 @@ impl LogWriter {
             oldest,
             spares,
             compacted,
+            purging: None,
             is_only_copy: false,
         })
     }
@@ -118,6 +127,9 @@ impl LogWriter {
             }
             DiskChange::Put { tape, key, value } => {
                 self.add(ItemHeader::Metadata { tape: tape.slot(), key }, &value);
+            }
+            DiskChange::Purge(cut) => {
+                (self.purging, self.spares.first_clean) = (Some(cut), self.current.number + 1);
             }
         }
     }
@@ -164,6 +176,18 @@ impl LogWriter {
 
     pub(super) fn is_full(&self) -> bool {
         self.current.appender.end() >= self.current.full_at
+            || self.current.number < self.spares.first_clean
+    }
+
+    /// Ends a purge once the files from before it have been freed and deleted. One that fails is given up.
+    pub(super) fn end_purge(&mut self) {
+        let (dir, first_clean) = (&self.reader.dir, self.spares.first_clean);
+        let first = self.spares.files.front().map_or(self.oldest, |(file, _)| *file);
+        let Some(cut) = self.purging.take_if(|_| first >= first_clean) else { return };
+        match dir.remove_all_before(first_clean) {
+            Ok(()) => self.reader.purged.store(cut.0, Ordering::Release),
+            Err(error) => tracing::error!("cannot purge {}: {error}", dir.path.display()),
+        }
     }
 
     /// Must directly follow a commit.
@@ -195,7 +219,14 @@ impl LogWriter {
         let reader = Arc::clone(&self.reader);
         let index = reader.index();
         let current = self.current.number;
-        if !compaction::is_due(&index, current, file_bytes(&self.space), &self.space) {
+        // A purge leaves a file with more than this to be trimmed, which costs no write.
+        let holds_up_purge = index.oldest_record().is_some_and(|file| {
+            file < self.spares.first_clean.min(current)
+                && index.live_bytes(file) <= STEP_BYTES.into()
+        });
+        if !holds_up_purge
+            && !compaction::is_due(&index, current, file_bytes(&self.space), &self.space)
+        {
             return Ok(0);
         }
         let file = index.oldest_record().expect("a record is to be moved");
@@ -271,7 +302,8 @@ impl ActiveFile {
         spares: &mut RecycledFiles,
     ) -> io::Result<Self> {
         let path = dir.pending_path_of(number);
-        if let Some((spare, _)) = spares.files.pop_back() {
+        if let Some((spare, _)) = spares.files.pop_back_if(|(file, _)| *file >= spares.first_clean)
+        {
             // If the rename fails, a new file will do.
             let _ = dir.volume.rename(&dir.path_of(spare), &path);
         }
@@ -339,8 +371,9 @@ impl RecycledFiles {
         if space.level() > SpaceLevel::Normal {
             self.delete_all(dir);
         }
-        let is_surplus = |(_, since): &mut (u64, Instant)| {
-            since.elapsed() >= SPARE_FOR && self.freed_at.elapsed() >= FREEING_PAUSE
+        let is_surplus = |(file, since): &mut (u64, Instant)| {
+            (since.elapsed() >= SPARE_FOR || *file < self.first_clean)
+                && self.freed_at.elapsed() >= FREEING_PAUSE
         };
         if let Some((surplus, _)) = self.files.pop_front_if(is_surplus) {
             self.freed_at = Instant::now();

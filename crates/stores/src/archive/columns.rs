@@ -183,6 +183,12 @@ pub(super) struct ArchiveRow<'a> {
 }
 
 impl ArchiveRow<'_> {
+    /// See [`Write::is_erasure`].
+    pub(super) fn is_erasure(self) -> bool {
+        self.removed
+            && self.changes.iter().any(|(name, _)| *name == meridian_model::erasure::MARKER)
+    }
+
     pub(super) fn to_write(self) -> Write {
         let changes =
             Changes::from_iter(self.changes.iter().copied()).with_precedence(self.precedence);

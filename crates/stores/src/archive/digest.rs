@@ -7,14 +7,14 @@
 
 use std::collections::BTreeMap;
 
-use meridian_model::query::{Digest, DigestFloors};
-use meridian_model::{Key, Mark};
+use meridian_model::query::{Digest, DigestFloors, QueryAnswer};
+use meridian_model::{Key, Mark, Position};
 use xxhash_rust::xxh3::xxh3_64;
 
 use super::columns::ArchiveRow;
 use super::scan::EntityRange;
 use super::snapshot::ArchiveSnapshot;
-use crate::{AnswerResult, digest};
+use crate::{AnswerResult, StoreSpec, digest};
 
 /// A cell's memory in a B-tree whose nodes are about half full.
 const CELL_BYTES: usize = 2 * size_of::<(u64, CellHash)>();
@@ -27,8 +27,8 @@ type AttributeBound = (Key, u64);
 pub(super) fn digest(
     snapshot: &ArchiveSnapshot<'_>,
     floors: DigestFloors,
-    memory: usize,
-) -> AnswerResult<Digest> {
+    &StoreSpec { tuning, purged_through, .. }: &StoreSpec,
+) -> AnswerResult {
     // Only outside readers use the Parquet footers, so nothing else would notice corruption in one.
     for file in snapshot.catalog.files() {
         file.scrub(snapshot.blobs, &mut |_| true)?;
@@ -36,10 +36,11 @@ pub(super) fn digest(
     }
     let (mut state, mut changes, mut tombstones, mut rows) = (0_u64, 0_u64, 0_u64, 0);
     let all_rows = snapshot.catalog.objects.iter().map(|object| object.rows).sum();
-    let mut next = Some(AttributeBound::default());
+    let (mut next, mut unpurged) = (Some(AttributeBound::default()), 0);
     while let Some(first) = next {
-        let sums = BTreeMap::new();
-        let mut range = AttributeRange { first, end: None, sums, bytes: 0, memory, floors };
+        let (end, sums, bytes) = Default::default();
+        let memory = tuning.save_bytes;
+        let mut range = AttributeRange { first, end, sums, bytes, memory, floors, purged_through };
         for object in &snapshot.catalog.objects {
             range.replay(snapshot, object)?;
             snapshot.meter.report_progress(rows, all_rows)?;
@@ -55,11 +56,16 @@ pub(super) fn digest(
             tombstones = tombstones.wrapping_add(sums.removal);
             changes = changes.wrapping_add(sums.changes);
             rows += sums.rows;
+            unpurged += sums.unpurged;
         }
         next = range.end;
     }
     let (state, changes, tombstones) = (Some(state), Some(changes), Some(tombstones));
-    Ok(Digest { state, changes, tombstones, ..Digest::default() })
+    let digest = Digest { state, changes, tombstones, ..Digest::default() };
+    Ok(match purged_through {
+        Position::ZERO => QueryAnswer::Digest(digest),
+        _ => QueryAnswer::PurgedDigest { digest, unpurged },
+    })
 }
 
 /// The attributes from `first` up to, but not including, `end`.
@@ -70,6 +76,7 @@ struct AttributeRange {
     bytes: usize,
     memory: usize,
     floors: DigestFloors,
+    purged_through: Position,
 }
 
 enum CellHash {
@@ -88,6 +95,9 @@ struct EntitySums {
     removal: u64,
     changes: u64,
     rows: u64,
+    /// Its rows that have values; and those of them that come before an erasure that has been purged.
+    with_values: u64,
+    unpurged: u64,
 }
 
 impl EntityRange for AttributeRange {
@@ -114,6 +124,10 @@ impl EntityRange for AttributeRange {
         let counts_removals = position > self.floors.removals_after;
         if least == 0 {
             sums.rows += 1;
+            if position <= self.purged_through && row.is_erasure() {
+                sums.unpurged = sums.with_values;
+            }
+            sums.with_values += u64::from(changes.iter().any(|(_, value)| value.is_some()));
             if removed && counts_removals {
                 sums.removal = digest::tombstone(entity, None, position);
             }

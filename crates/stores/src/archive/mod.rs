@@ -35,6 +35,7 @@ mod object_writer;
 mod pages;
 mod postings;
 mod read_ahead;
+mod redaction;
 mod replay;
 mod row_group;
 mod scan;
@@ -68,6 +69,7 @@ use meridian_model::{
     Buckets, Date, Edition, Editions, FoldNumber, Format, FormatRegistry, LogTime, Name, Position,
     RestoredHistory, StoreKind, Write, codec,
 };
+use meridian_protocol::planted::Bug;
 use meridian_protocol::records::{FeedBatch, Watermark};
 use meridian_storage::volume::{FileSystem, Volume, WritePriority};
 use object::WritesChecksum;
@@ -79,8 +81,8 @@ use write_buffer::{NewWrite, SpareSegments, WriteBuffer};
 
 use crate::answers::ScanBuilder;
 use crate::{
-    AnswerResult, Checkpoint, Chunk, Dataset, Medium, QueryMeter, ReplayedHistory, Result,
-    SaveUrgency, ScrubThrottle, Store, StoreError, StoreSpec, assert_follows, lock,
+    AnswerResult, Checkpoint, Chunk, Dataset, Medium, QueryMeter, ReplayTarget, ReplayedHistory,
+    Result, SaveUrgency, ScrubThrottle, Store, StoreError, StoreSpec, assert_follows, lock,
 };
 
 const FORMAT: Format = Format::Store(StoreKind::Archive);
@@ -551,10 +553,7 @@ impl Store for Archive {
                 let page = ScanBuilder::new(snapshot.meter, *limit, query.lists_marks());
                 scan::scan(&snapshot, filter, (after.as_ref(), after_attribute.as_ref()), page)
             }
-            Query::Digest { floors, .. } => {
-                let memory = self.spec.tuning.save_bytes;
-                Ok(QueryAnswer::Digest(digest::digest(&snapshot, *floors, memory)?))
-            }
+            Query::Digest { floors, .. } => digest::digest(&snapshot, *floors, &self.spec),
             _ => Err(QueryError::Unsupported.into()),
         }
     }
@@ -580,13 +579,18 @@ impl Store for Archive {
         &self,
         after: Position,
         buckets: Buckets,
-        into: StoreKind,
+        into: ReplayTarget,
     ) -> Result<Option<Box<dyn Checkpoint>>> {
         let (own, blobs) = (self.spec.buckets, Arc::clone(&self.blobs));
         let holds_them = own.start <= buckets.start && buckets.end <= own.end;
-        let saved = self.saved_catalog().filter(|it| holds_them && it.mark.position >= after);
+        // Short of the purge, it would lack some markers.
+        let least = match Bug::DonateShortOfPurge.is_planted() {
+            true => after,
+            false => after.max(into.purged_through),
+        };
+        let saved = self.saved_catalog().filter(|it| holds_them && it.mark.position >= least);
         let (wanted, now) = ((buckets, after, into), lock(&self.live).date);
-        let export = saved.map(|it| ReplayExport::new(blobs, it, wanted, now, &self.spec.tuning));
+        let export = saved.map(|it| ReplayExport::new(blobs, it, wanted, now, &self.spec));
         Ok(export.transpose()?.map(|export| Box::new(export) as _))
     }
 

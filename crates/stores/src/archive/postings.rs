@@ -209,6 +209,35 @@ impl RunBlocks<'_> {
     }
 }
 
+/// Reads a whole run, in order.
+pub(super) struct RunReader {
+    run: Arc<PostingRun>,
+    reader: ReadAhead,
+    next_block: usize,
+}
+
+impl RunReader {
+    pub(super) fn new(run: &Arc<PostingRun>) -> Self {
+        Self { run: Arc::clone(run), reader: ReadAhead::default(), next_block: 0 }
+    }
+
+    /// It fetches up to `read_bytes` at once. After an error it can be called again.
+    pub(super) fn next_block(
+        &mut self,
+        blobs: &dyn BlobStore,
+        read_bytes: usize,
+    ) -> Result<Option<Vec<GroupPosting>>> {
+        let (run, next) = (self.run.blocks(blobs)?, self.next_block);
+        if next == run.fences.len() {
+            return Ok(None);
+        }
+        let sealed = self.reader.read(blobs, (&run.header.file, run.range_of(next)), read_bytes)?;
+        let postings = run.decode(next, &sealed)?;
+        self.next_block += 1;
+        Ok(Some(postings))
+    }
+}
+
 /// Merges consecutive runs into one, with one block of each decoded at a time.
 pub(super) struct RunMerge {
     inputs: Vec<MergeInput>,
@@ -216,11 +245,9 @@ pub(super) struct RunMerge {
 }
 
 struct MergeInput {
-    run: Arc<PostingRun>,
+    reader: RunReader,
     /// The postings of earlier row groups are left out.
     from: GroupNumber,
-    reader: ReadAhead,
-    unread: Range<usize>,
     /// The rest of the current block.
     block: std::vec::IntoIter<GroupPosting>,
 }
@@ -237,9 +264,8 @@ impl RunMerge {
         let groups = first..runs[runs.len() - 1].header.groups.end;
         let sources = Vec::from_iter(runs.iter().map(|run| &run.header.file));
         let input = |run: &Arc<PostingRun>| {
-            let (from, reader, block) = Default::default();
-            let unread = 0..run.blocks(blobs)?.fences.len();
-            Ok(MergeInput { unread, run: Arc::clone(run), from, reader, block })
+            let (from, block) = Default::default();
+            run.blocks(blobs).map(|_| MergeInput { reader: RunReader::new(run), from, block })
         };
         let inputs = runs.iter().map(input).collect::<Result<_>>()?;
         Ok(Self { inputs, writer: RunWriter::new(blobs, groups, tier, &sources, block_len)? })
@@ -252,13 +278,13 @@ impl RunMerge {
 
     pub(super) fn ends_with_one_of(&self, runs: &[Arc<PostingRun>]) -> bool {
         let last = self.inputs.last().expect("it has inputs");
-        runs.iter().any(|run| Arc::ptr_eq(run, &last.run))
+        runs.iter().any(|run| Arc::ptr_eq(run, &last.reader.run))
     }
 
     /// Where its inputs are among `runs`, if they still are.
     pub(super) fn place_among(&self, runs: &[Arc<PostingRun>]) -> Option<Range<usize>> {
         let are_inputs = |runs: &[Arc<PostingRun>]| {
-            runs.iter().zip(&self.inputs).all(|(run, input)| Arc::ptr_eq(run, &input.run))
+            runs.iter().zip(&self.inputs).all(|(run, input)| Arc::ptr_eq(run, &input.reader.run))
         };
         let first = runs.windows(self.inputs.len()).position(are_inputs)?;
         Some(first..first + self.inputs.len())
@@ -268,17 +294,12 @@ impl RunMerge {
     pub(super) fn step(&mut self, blobs: &dyn BlobStore, postings: usize) -> Result<bool> {
         let read_bytes = blobs.sequential_bytes() / self.inputs.len();
         for _ in 0..postings {
-            for MergeInput { run, from, reader, unread, block } in &mut self.inputs {
+            for MergeInput { reader, from, block } in &mut self.inputs {
                 while block.as_slice().is_empty()
-                    && let Some(next) = unread.clone().next()
+                    && let Some(mut postings) = reader.next_block(blobs, read_bytes)?
                 {
-                    let run = run.blocks(blobs)?;
-                    let part = (&run.header.file, run.range_of(next));
-                    let mut postings = run.decode(next, &reader.read(blobs, part, read_bytes)?)?;
                     postings.retain(|posting| posting.group >= *from);
                     *block = postings.into_iter();
-                    // Only now, so that a step can be tried again after a read has failed.
-                    unread.start += 1;
                 }
             }
             let blocks = self.inputs.iter_mut().map(|input| &mut input.block);

@@ -6,6 +6,7 @@ use std::collections::VecDeque;
 use std::sync::Arc;
 
 use bytes::Bytes;
+use meridian_model::codec::Trailing;
 use meridian_model::{Buckets, Date, LogTime, Position, RequestId, StoreKind};
 use meridian_protocol::records::Watermark;
 
@@ -13,17 +14,21 @@ use super::blob_store::BlobStore;
 use super::catalog::Catalog;
 use super::date_index::DateMark;
 use super::object::{ObjectMeta, RowGroupMeta};
+use super::redaction::Redaction;
 use crate::replay::{EntrySource, Piece, Row};
-use crate::{Checkpoint, Chunk, ReplayedHistory, Result, Tuning};
+use crate::{Checkpoint, Chunk, ReplayTarget, ReplayedHistory, Result, StoreSpec};
 
 const IMPORT_GROUPS: usize = 16;
+/// One step of the search for markers reads this many chunks' worth.
+const SEARCHED_CHUNKS: usize = 16;
 
 pub(super) struct ReplayExport {
     blobs: Arc<dyn BlobStore>,
     /// Holding the catalog keeps its files from being deleted.
     catalog: Arc<Catalog>,
     buckets: Buckets,
-    into: StoreKind,
+    into: ReplayTarget,
+    redaction: Redaction,
     floor: Position,
     chunk_bytes: usize,
     objects: Vec<Arc<ObjectMeta>>,
@@ -45,11 +50,11 @@ impl ReplayExport {
     pub(super) fn new(
         blobs: Arc<dyn BlobStore>,
         catalog: Arc<Catalog>,
-        (buckets, after, into): (Buckets, Position, StoreKind),
+        (buckets, after, into): (Buckets, Position, ReplayTarget),
         now: Date,
-        tuning: &Tuning,
+        donor @ StoreSpec { tuning, .. }: &StoreSpec,
     ) -> Result<Self> {
-        let aged = match into {
+        let aged = match into.kind {
             StoreKind::Stream => {
                 catalog.dates.aged_through(&*blobs, now, tuning.stream_retention)?
             }
@@ -65,21 +70,23 @@ impl ReplayExport {
         let objects = &catalog.objects;
         let unreadable = objects[..objects.partition_point(is_unreadable)].last();
         let floor = unreadable.map_or(Position::ZERO, |it| it.last_position);
-        let floor = floor.max(catalog.forgotten.through);
+        let purged = into.purged_through.min(catalog.mark.position);
+        let floor = floor.max(catalog.forgotten.through).max(purged);
         // A daily base has the state, but not the changes that a stream and an archive keep.
-        let (objects, floor) = match into {
+        let (objects, floor) = match into.kind {
             StoreKind::Kv | StoreKind::Index => {
                 (catalog.replayed_objects(), floor.max(catalog.base.floor))
             }
             StoreKind::Stream => (objects.clone(), floor),
             StoreKind::Archive => (objects.clone(), catalog.forgotten.through),
         };
-        let next_object = objects.partition_point(|it| match into {
+        let next_object = objects.partition_point(|it| match into.kind {
             StoreKind::Stream => it.last_position <= after.max(floor),
             _ => after > Position::ZERO && it.last_position <= after,
         });
         let (groups, rows, sources, read, dates, chunks) = Default::default();
         Ok(Self {
+            redaction: Redaction::new(&catalog, (buckets, donor.purged_through), into),
             blobs,
             catalog,
             buckets,
@@ -100,7 +107,7 @@ impl ReplayExport {
 
     fn read_object(&mut self, object: &ObjectMeta) -> Result<()> {
         let (mut rows, mut sources) = (Vec::new(), Vec::new());
-        let wants_sources = matches!(self.into, StoreKind::Archive | StoreKind::Stream);
+        let wants_sources = matches!(self.into.kind, StoreKind::Archive | StoreKind::Stream);
         if self.groups.is_empty() {
             self.groups = object.read_groups(&*self.blobs)?.into();
         }
@@ -109,8 +116,11 @@ impl ReplayExport {
         for (group, bytes) in self.groups.drain(..count.min(self.groups.len())) {
             object.scan((&group, bytes), "", None, |row| {
                 let is_new = row.position > self.sent || object.is_imported();
-                if is_new && self.buckets.holds(row.entity) {
-                    rows.push((row.position, row.to_write()));
+                if is_new
+                    && self.buckets.holds(row.entity)
+                    && let Some(write) = self.redaction.of(row)
+                {
+                    rows.push((row.position, write));
                     sources.extend(row.provenance.filter(|_| wants_sources).map(|it| {
                         let id = it.id.map(|(client, sequence)| RequestId {
                             client: client.into(),
@@ -132,7 +142,7 @@ impl ReplayExport {
 
     /// How far the next piece may go, so that it has no more than a chunk's worth of marks.
     fn dated_through(&mut self) -> Result<Position> {
-        if self.dates.is_empty() && self.into == StoreKind::Archive {
+        if self.dates.is_empty() && self.into.kind == StoreKind::Archive {
             self.dates = self.catalog.dates.next_marks(&*self.blobs, self.sent)?.into();
         }
         let fitting = self.dates.iter().take(self.chunk_bytes.div_ceil(size_of::<DateMark>()));
@@ -151,6 +161,14 @@ impl ReplayExport {
         }
         rows
     }
+
+    fn piece(&mut self, history: ReplayedHistory, through: Position, time: LogTime) -> Piece {
+        let (number, after) = (self.chunks, std::mem::replace(&mut self.sent, through));
+        self.chunks += 1;
+        let (buckets, floor, end) = (self.buckets, self.floor, self.mark());
+        let purged_through = Trailing::unless_default(self.into.purged_through);
+        Piece { number, buckets, after, history, through, time, floor, end, purged_through }
+    }
 }
 
 impl Checkpoint for ReplayExport {
@@ -159,6 +177,11 @@ impl Checkpoint for ReplayExport {
     }
 
     fn next_chunk(&mut self) -> Result<Chunk> {
+        if !self.redaction.is_ready() {
+            // An empty piece tells the recipient that the donor is at work.
+            self.redaction.step(&*self.blobs, &self.catalog, SEARCHED_CHUNKS * self.chunk_bytes)?;
+            return Ok(self.piece(ReplayedHistory::default(), self.sent, self.read.1).pack(false));
+        }
         if self.rows.is_empty() && self.sent >= self.read.0 {
             match self.objects.get(self.next_object).cloned() {
                 Some(object) => self.read_object(&object)?,
@@ -173,11 +196,8 @@ impl Checkpoint for ReplayExport {
         let sources = std::iter::from_fn(|| self.sources.pop_front_if(|it| it.0 <= through));
         let dates = std::iter::from_fn(|| self.dates.pop_front_if(|it| it.1 <= through));
         let history = ReplayedHistory { rows, sources: sources.collect(), dates: dates.collect() };
-        let (number, after) = (self.chunks, std::mem::replace(&mut self.sent, through));
-        self.chunks += 1;
-        let (buckets, floor, end) = (self.buckets, self.floor, self.mark());
-        let last = self.next_object > self.objects.len() && through == end.position;
-        Ok(Piece { number, buckets, after, history, through, time, floor, end }.pack(last))
+        let last = self.next_object > self.objects.len() && through == self.mark().position;
+        Ok(self.piece(history, through, time).pack(last))
     }
 }
 
@@ -188,7 +208,7 @@ mod tests {
 
     use super::*;
     use crate::archive::Archive;
-    use crate::{Medium, MemoryDisk, Store, common};
+    use crate::{Medium, MemoryDisk, Store, Tuning, common};
 
     #[test]
     fn a_new_stream_gets_the_events_that_only_a_racing_clock_has_aged() {
@@ -204,11 +224,13 @@ mod tests {
             archive.apply(FoldNumber(fold), &[batch]).unwrap();
             archive.save().unwrap();
         }
-        let (catalog, wanted) =
-            (archive.saved_catalog().unwrap(), (Buckets::ALL, Position::ZERO, StoreKind::Stream));
+        let (catalog, wanted) = (
+            archive.saved_catalog().unwrap(),
+            (Buckets::ALL, Position::ZERO, StoreKind::Stream.into()),
+        );
         let floor_at = |now| {
             let (blobs, catalog) = (Arc::clone(&archive.blobs), Arc::clone(&catalog));
-            ReplayExport::new(blobs, catalog, wanted, now, &spec.tuning).unwrap().floor
+            ReplayExport::new(blobs, catalog, wanted, now, &spec).unwrap().floor
         };
         let now = Date::from_micros(2);
         assert_eq!(

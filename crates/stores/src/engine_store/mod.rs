@@ -183,6 +183,12 @@ impl StoreHeader {
         self.removals.advance(self.time, batch.through, tuning.removals, None);
     }
 
+    /// Gives up every position before this one, unless that has yet to be applied.
+    #[cfg(feature = "postgres")]
+    pub(crate) fn raise_floor(&mut self, floor: Position) {
+        self.floor = self.floor.max(floor.min(self.mark.position));
+    }
+
     /// That of a store whose history is limited only by its age.
     pub(crate) fn retention(&self, tuning: &Tuning) -> Retention {
         let is_over_budget = self.versions.is_held(self.time, tuning.retention);

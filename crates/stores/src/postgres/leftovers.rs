@@ -1,10 +1,10 @@
-//! Finds and deletes the rows of copies that have left a node.
+//! Finds and deletes the rows of copies that have left a node, and finds those that a purge waits for.
 
-use meridian_model::LogPoint;
+use meridian_model::{LogPoint, Position};
 
 use super::PgShard;
 use super::connection::PgConnection;
-use super::row::{column, smallints};
+use super::row::{bigint, column, smallints};
 use super::write::{BEGIN, CLEAR, ShardRow};
 use crate::Result;
 
@@ -16,6 +16,11 @@ const FIND: &str = "SELECT header, checksum, is_disputed, boot FROM shards
 const RELEASE: &str = "DELETE FROM shards WHERE shard = $1 AND cluster = $2 AND node = $3
     AND boot IS NOT DISTINCT FROM $4 AND header IS NOT DISTINCT FROM $5 AND NOT is_disputed";
 
+/// A shard that has passed an erasure has ended every earlier version of its entity.
+const IS_PURGED: &str = "SELECT FROM shards WHERE shard = $1 AND position >= $2 AND NOT EXISTS (
+    SELECT FROM versions WHERE until < 9223372036854775807 AND until <= $2
+    AND bucket >= $3 AND bucket < $4)";
+
 /// The rows of a copy that its node no longer has.
 pub struct PgLeftover {
     location: PgShard,
@@ -26,6 +31,13 @@ pub struct PgLeftover {
 }
 
 impl PgShard {
+    /// Whether its rows are known to have no value that was erased through this position.
+    pub fn is_purged(&self, through: Position) -> Result<bool> {
+        let (mut conn, (start, end)) =
+            (PgConnection::open(&self.database)?, smallints(self.buckets));
+        Ok(conn.row(IS_PURGED, &[&self.number(), &bigint(through), &start, &end])?.is_some())
+    }
+
     /// `None` unless the database still has this shard under this node's name.
     pub fn leftover(&self) -> Result<Option<PgLeftover>> {
         let mut conn = PgConnection::open(&self.database)?;

@@ -122,11 +122,12 @@ impl PgSnapshot {
         Ok(PgQuery { conn, at, removals_after, meter, ranges, used })
     }
 
-    /// `None` at position 0, where an import may be waiting for its fold. Unless the rows match
-    /// their checksum, it fails before its last chunk.
+    /// `None` at position 0, where an import may be waiting for its fold, and while it would have purged
+    /// values. Unless the rows match their checksum, it fails before its last chunk.
     pub(crate) fn checkpoint(self, spec: &StoreSpec) -> Result<Option<Box<dyn Checkpoint>>> {
         let Self { mut conn, own: ShardRow { header, mut checksum, .. }, .. } = self;
-        if header.mark().position == Position::ZERO {
+        if header.mark().position == Position::ZERO || header.horizon().oldest < spec.purged_through
+        {
             return Ok(None);
         }
         let (start, end) = smallints(spec.buckets);

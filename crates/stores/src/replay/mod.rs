@@ -15,6 +15,7 @@ use std::sync::Arc;
 
 pub use history::ReplayedHistory;
 pub(crate) use history::{EntrySource, Row};
+use meridian_model::codec::Trailing;
 use meridian_model::{
     Buckets, FoldNumber, Format, LogTime, Name, Position, StoreKind, codec, limits,
 };
@@ -25,6 +26,20 @@ pub(crate) use staging::discard as discard_staged;
 
 use crate::StoreError::BadCheckpoint;
 use crate::{BlobStore, Chunk, Result, Store};
+
+/// The store that a replay is for.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct ReplayTarget {
+    pub kind: StoreKind,
+    /// It is given no value that was written before an erasure at or before this position.
+    pub purged_through: Position,
+}
+
+impl From<StoreKind> for ReplayTarget {
+    fn from(kind: StoreKind) -> Self {
+        Self { kind, purged_through: Position::ZERO }
+    }
+}
 
 /// The contents of one chunk of a replay.
 #[derive(Serialize, Deserialize)]
@@ -42,6 +57,8 @@ pub(crate) struct Piece {
     pub(crate) floor: Position,
     /// Where the last piece ends.
     pub(crate) end: Watermark,
+    /// See [`ReplayTarget::purged_through`]. Absent if that is 0.
+    pub(crate) purged_through: Trailing<Position>,
 }
 
 impl Piece {
@@ -81,7 +98,7 @@ impl Piece {
 
 /// One replay into one store.
 pub struct Replay {
-    into: StoreKind,
+    into: ReplayTarget,
     /// The names of the cluster's regions.
     regions: Vec<Name>,
     sources: Vec<Source>,
@@ -119,7 +136,7 @@ impl Replay {
     /// `parts` are the store's buckets, divided among the archives that hold them. An import is
     /// kept in `staging` until all of it has come.
     pub fn new(
-        (into, regions): (StoreKind, Vec<Name>),
+        (into, regions): (ReplayTarget, Vec<Name>),
         parts: &[Buckets],
         staging: Arc<dyn BlobStore>,
     ) -> Self {
@@ -161,10 +178,10 @@ impl Replay {
         let parts = self.sources.iter_mut().map(|source| &mut source.history);
         let history = ReplayedHistory::merged(parts, (after, through));
         let span = FeedBatch { after, ..empty.clone() };
-        if self.into == StoreKind::Archive {
+        if self.into.kind == StoreKind::Archive {
             store.inherit(&span, &history);
         } else {
-            let regions = Some(&self.regions[..]).filter(|_| self.into == StoreKind::Stream);
+            let regions = Some(&self.regions[..]).filter(|_| self.into.kind == StoreKind::Stream);
             for batch in history.into_batches(span, regions) {
                 store.apply(FoldNumber::ZERO, &[batch])?;
             }
@@ -188,7 +205,9 @@ impl Replay {
                     == (source.chunks, source.through, source.end)
             }
         };
-        if !follows || piece.buckets != source.buckets {
+        let purged_through = piece.purged_through.0.unwrap_or_default();
+        if !follows || (piece.buckets, purged_through) != (source.buckets, self.into.purged_through)
+        {
             return Err(BadCheckpoint);
         }
         if piece.number == 0 {

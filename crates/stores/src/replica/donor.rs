@@ -8,13 +8,13 @@ use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
 use bytes::Bytes;
-use meridian_model::{Buckets, FoldNumber, Instant, Peer, Position, StoreKind, codec};
+use meridian_model::{Buckets, FoldNumber, Instant, Peer, Position, codec};
 use meridian_protocol::records::Watermark;
 use meridian_protocol::{BootId, Effect, Message, SeedMessage, SendTo};
 
 use super::job::{JobKind, StoreJob};
 use super::recipient::{WINDOW, grace};
-use crate::{Checkpoint, Chunk, Result, Store, StoreError};
+use crate::{Checkpoint, Chunk, ReplayTarget, Result, Store, StoreError};
 
 /// Each transfer holds a window of chunks, and keeps old files from being deleted.
 pub(super) const MAX_TRANSFERS: usize = 3;
@@ -33,7 +33,7 @@ pub(crate) type SentChunk = (CheckpointId, Watermark, Bytes);
 pub(super) struct SeedRequest {
     pub(super) at_least: FoldNumber,
     pub(super) after: Position,
-    pub(super) replay: Option<(Buckets, StoreKind)>,
+    pub(super) replay: Option<(Buckets, ReplayTarget)>,
     /// Whether damage only ends the transfer. An archive's sibling keeps what it is sent, gets the bad
     /// object from another copy, and may then need the rest of this one. Scrubbing finds the damage again.
     pub(super) outlasts_damage: bool,
@@ -66,6 +66,8 @@ pub(super) struct Donor {
     transfers: BTreeMap<TransferKey, SeedTransfer>,
     /// The checkpoints that a job has. Their transfers may have been dropped since.
     reading: Vec<CheckpointId>,
+    /// The last file that a replay could not read, and when.
+    unreadable: Option<(String, Instant)>,
 }
 
 /// The job of reading one more chunk.
@@ -80,14 +82,24 @@ pub(super) struct ChunkResult {
     /// `None` if the store has no checkpoint that is recent enough, or cannot read it.
     chunk: Option<Chunk>,
     checkpoint: Option<Box<dyn Checkpoint>>,
+    /// Why a replay could not read it.
+    unreadable: Option<String>,
+}
+
+impl ChunkResult {
+    fn declined(id: CheckpointId) -> Self {
+        Self { id, chunk: None, checkpoint: None, unreadable: None }
+    }
 }
 
 impl ChunkJob {
     pub(super) fn run(self, store: &dyn Store) -> Result<ChunkResult> {
-        let declined = ChunkResult { id: self.id, chunk: None, checkpoint: None };
-        let outlasts_damage = self.request.outlasts_damage;
+        let declined = ChunkResult::declined(self.id);
+        let SeedRequest { outlasts_damage, replay, .. } = self.request;
         match self.read(store) {
-            Err(StoreError::Unreadable(_)) => Ok(declined),
+            Err(StoreError::Unreadable(why)) => {
+                Ok(ChunkResult { unreadable: replay.map(|_| why), ..declined })
+            }
             Err(StoreError::Damaged(_)) if outlasts_damage => Ok(declined),
             result => result,
         }
@@ -101,18 +113,23 @@ impl ChunkJob {
             (begun, _) => begun,
         };
         let Some(mut checkpoint) = checkpoint.filter(|it| it.mark().fold >= at_least) else {
-            return Ok(ChunkResult { id, chunk: None, checkpoint: None });
+            return Ok(ChunkResult::declined(id));
         };
         let mut chunk = checkpoint.next_chunk()?;
         chunk.data = codec::encode(&(id, checkpoint.mark(), chunk.data));
         let checkpoint = (!chunk.last).then_some(checkpoint);
-        Ok(ChunkResult { id, chunk: Some(chunk), checkpoint })
+        Ok(ChunkResult { id, chunk: Some(chunk), checkpoint, unreadable: None })
     }
 }
 
 impl Donor {
     pub(super) fn new(boot: BootId) -> Self {
-        Self { last_id: (boot, 0), transfers: BTreeMap::new(), reading: Vec::new() }
+        Self {
+            last_id: (boot, 0),
+            transfers: BTreeMap::new(),
+            reading: Vec::new(),
+            unreadable: None,
+        }
     }
 
     /// `request` is `None` if this copy cannot start a transfer now.
@@ -186,7 +203,18 @@ impl Donor {
         Some(StoreJob(JobKind::ReadChunk(ChunkJob { id, request, checkpoint })))
     }
 
-    pub(super) fn chunk_read(&mut self, read: ChunkResult, effects: &mut Vec<Effect>) {
+    /// See [`StoreStatus::replay_blocked`](meridian_protocol::status::StoreStatus::replay_blocked).
+    pub(super) fn replay_blocked(&self, now: Instant) -> Option<String> {
+        self.unreadable.as_ref().filter(|(_, at)| now - *at < LEASE).map(|(why, _)| why.clone())
+    }
+
+    pub(super) fn chunk_read(
+        &mut self,
+        now: Instant,
+        read: ChunkResult,
+        effects: &mut Vec<Effect>,
+    ) {
+        self.unreadable = read.unreadable.map(|why| (why, now)).or(self.unreadable.take());
         self.reading.retain(|id| *id != read.id);
         let mut transfers = self.transfers.iter_mut();
         let found = transfers.find(|(_, it)| it.id == read.id);

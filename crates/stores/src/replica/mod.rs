@@ -27,7 +27,7 @@ pub(crate) mod spool;
 mod spooler;
 mod subscribers;
 
-use std::collections::VecDeque;
+use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -89,8 +89,9 @@ pub struct StoreReplica {
     /// Those of them that no repair has given up for dead.
     living_siblings: Vec<Peer>,
     archives: Vec<ArchivePart>,
-    /// Every store that it may seed, or be seeded by.
-    partners: Vec<Peer>,
+    /// Every store that it may seed, or be seeded by, with how far that one's set is purged.
+    partners: BTreeMap<Peer, Position>,
+    purged_through: Position,
     routes: SeedRoutes,
     importer: Arc<Importer>,
     attributes: Arc<Attributes>,
@@ -238,7 +239,8 @@ impl StoreReplica {
             siblings: cluster.siblings(me),
             living_siblings: seeding::living_siblings(cluster, me),
             archives: replayer::archives_of(cluster, me),
-            partners: cluster.seeding_partners(me),
+            partners: seeding::partners(cluster, me),
+            purged_through: seeding::purge_of_replays(cluster, me),
             routes: SeedRoutes::new(me, local.clone()),
             importer: Arc::new(Importer::new(recipes, cluster.shard_buckets(kind, shard))),
             attributes: Arc::new(cluster.attributes().clone()),
@@ -366,7 +368,7 @@ impl StoreReplica {
             JobOutcome::Answered(class, left) => self.queries.answered(now, class, left),
             JobOutcome::AnsweredCostly(meter) => self.queries.answered_costly(&meter),
             JobOutcome::Digested(meter, answer) => self.queries.digests.finished(&meter, answer),
-            JobOutcome::ChunkRead(result) => self.donor.chunk_read(result, &mut self.outbox),
+            JobOutcome::ChunkRead(result) => self.donor.chunk_read(now, result, &mut self.outbox),
             JobOutcome::Spooled(outcome) => self.spooler.done(outcome, &mut self.backlog),
             JobOutcome::Restored { transfer, progress, applied, saved, is_disputed } => {
                 self.is_disputed = is_disputed;
@@ -521,7 +523,7 @@ impl StoreReplica {
             None => {
                 let can_follow = self.recipient.is_none()
                     && self.unrestored.is_none()
-                    && !self.must_inherit()
+                    && !self.must_be_seeded()
                     && self.applied.destination().is_none();
                 (can_follow, self.backlog.head, self.applied.fold.into())
             }
@@ -616,7 +618,7 @@ impl Role for StoreReplica {
                 self.living_siblings = seeding::living_siblings(&cluster, self.me);
                 self.archives = replayer::archives_of(&cluster, self.me);
                 self.replayer.iter_mut().for_each(|it| it.set_donors(&self.archives));
-                self.partners = cluster.seeding_partners(self.me);
+                self.partners = seeding::partners(&cluster, self.me);
             }
             Input::ConfirmedThrough(time) => {
                 self.retention_holds_through = time;
@@ -693,6 +695,7 @@ impl Role for StoreReplica {
             continues_in_log,
             unread_for: self.last_read.map(|read| now - read),
             compaction_blocked: self.compaction_blocked.as_ref().map(|(why, _)| why.clone()),
+            replay_blocked: self.donor.replay_blocked(now),
         })
     }
 }

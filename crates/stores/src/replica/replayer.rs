@@ -6,13 +6,13 @@
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use meridian_model::{Buckets, Cluster, FoldNumber, Instant, Name, Peer, Position, StoreKind};
+use meridian_model::{Buckets, Cluster, FoldNumber, Instant, Name, Peer, Position};
 use meridian_protocol::{Effect, SeedMessage};
 
 use super::job::{JobKind, StoreJob, close_until_confirmed};
 use super::recipient::{Recipient, RestoreProgress};
 use super::routes::SeedRoutes;
-use crate::{BlobStore, Chunk, Replay, Result, Store, StoreError, replay};
+use crate::{BlobStore, Chunk, Replay, ReplayTarget, Result, Store, StoreError, replay};
 
 /// Some of a store's buckets, and the copies of the archive that hold them, nearest first.
 pub(super) type ArchivePart = (Buckets, Vec<Peer>);
@@ -91,7 +91,7 @@ impl Replayer {
     /// Its transfers are numbered from `transfer`.
     pub(super) fn new(
         now: Instant,
-        into: (StoreKind, Vec<Name>),
+        into: (ReplayTarget, Vec<Name>),
         archives: &[ArchivePart],
         transfer: u64,
         staging: Arc<dyn BlobStore>,

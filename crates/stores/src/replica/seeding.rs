@@ -1,6 +1,9 @@
 //! When a copy is filled from a sibling or the archive instead of its feed, and when it fills others.
 
-use meridian_model::{Cluster, FoldNumber, Instant, Peer, StoreKind};
+use std::collections::BTreeMap;
+
+use meridian_model::{Cluster, FoldNumber, Instant, Peer, Position, StoreKind};
+use meridian_protocol::planted::Bug;
 use meridian_protocol::records::Watermark;
 use meridian_protocol::timing::FAILURE_TIMEOUT;
 use meridian_protocol::{Effect, SeedMessage};
@@ -9,11 +12,21 @@ use super::donor::SeedRequest;
 use super::recipient::{Destination, Recipient};
 use super::replayer::Replayer;
 use super::{ApplyQueue, StoreReplica};
-use crate::SaveUrgency;
+use crate::{ReplayTarget, SaveUrgency};
 
 pub(super) fn living_siblings(cluster: &Cluster, me: Peer) -> Vec<Peer> {
     let is_dead = |copy: &Peer| cluster.moves().iter().any(|it| it.role == *copy && it.is_repair);
     cluster.siblings(me).into_iter().filter(|it| !is_dead(it)).collect()
+}
+
+/// How far the replays into a store are purged.
+pub(super) fn purge_of_replays(cluster: &Cluster, store: Peer) -> Position {
+    let early = cluster.sets().filter(|_| Bug::PurgeArchiveFirst.is_planted());
+    early.map(|set| set.purged_through).fold(cluster.purge_of(store), Position::max)
+}
+
+pub(super) fn partners(cluster: &Cluster, me: Peer) -> BTreeMap<Peer, Position> {
+    cluster.seeding_partners(me).into_iter().map(|it| (it, purge_of_replays(cluster, it))).collect()
 }
 
 impl StoreReplica {
@@ -40,21 +53,20 @@ impl StoreReplica {
         (from, via): (Peer, Option<Peer>),
         it: &SeedMessage,
     ) {
-        if !self.partners.contains(&from) {
-            return;
-        }
+        let Some(&purged_through) = self.partners.get(&from) else { return };
         self.routes.heard(from, via, it);
         match *it {
             SeedMessage::Pull { transfer, chunk, at_least, after, replay } => {
                 let is_sound = self.recipient.is_none() && self.is_confirmed();
-                let fit = is_sound && self.applied.fold >= at_least;
+                let fit = is_sound && !self.must_be_seeded() && self.applied.fold >= at_least;
                 // An archive gives only what it has saved.
-                let is_unsaved = self.saved.fold < at_least || self.saved.position < after;
+                let is_unsaved =
+                    self.saved.fold < at_least || self.saved.position < after.max(purged_through);
                 if fit && chunk == 0 && self.kind == StoreKind::Archive && is_unsaved {
                     self.want_saved(self.applied.fold);
                 }
-                let Peer::Store { kind: into, .. } = from else { unreachable!("it is a partner") };
-                let replay = replay.map(|buckets| (buckets, into));
+                let Peer::Store { kind, .. } = from else { unreachable!("it is a partner") };
+                let replay = replay.map(|buckets| (buckets, ReplayTarget { kind, purged_through }));
                 let outlasts_damage = self.kind == StoreKind::Archive && replay.is_none();
                 let request =
                     fit.then_some(SeedRequest { at_least, after, replay, outlasts_damage });
@@ -83,12 +95,15 @@ impl StoreReplica {
         })
     }
 
-    /// A new shard of the archive begins with what the old ones hold. The log may still have history
-    /// that they have forgotten.
-    pub(super) fn must_inherit(&self) -> bool {
-        self.kind == StoreKind::Archive
+    /// Whether it may not follow the log from where it is. The log may still have history that the old
+    /// shards of the archive have forgotten, and values that a purged set must not get.
+    pub(super) fn must_be_seeded(&self) -> bool {
+        let is_new_archive = self.kind == StoreKind::Archive
             && self.is_being_built
-            && self.applied == Watermark::default()
+            && self.applied == Watermark::default();
+        let may_follow =
+            self.applied.position >= self.purged_through || Bug::FollowIntoPurgedSet.is_planted();
+        is_new_archive || !may_follow
     }
 
     /// A silent copy of a stream may have events that no replay gives, kept for a late subscriber.
@@ -125,7 +140,10 @@ impl StoreReplica {
             let transfer = self.transfer.wrapping_add(self.replays << 32);
             self.replayer = Some(Replayer::new(
                 now,
-                (self.kind, self.regions.clone()),
+                (
+                    ReplayTarget { kind: self.kind, purged_through: self.purged_through },
+                    self.regions.clone(),
+                ),
                 &self.archives,
                 transfer,
                 self.spooler.staging(),
@@ -143,7 +161,7 @@ impl StoreReplica {
     fn stranded_below(&self, now: Instant) -> Option<FoldNumber> {
         let base = self.follower.stranded_below(now, self.backlog.head).map(FoldNumber::from);
         let base = base.max(self.unrestored.map(|(fold, _)| fold));
-        let base = base.max(self.must_inherit().then_some(FoldNumber(1)));
+        let base = base.max(self.must_be_seeded().then_some(FoldNumber(1)));
         base.or(self.applied.destination().map(|_| FoldNumber::ZERO))
     }
 

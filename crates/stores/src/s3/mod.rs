@@ -7,7 +7,7 @@
 //!
 //! - Each copy of a shard has a folder of its own, and nothing else writes there.
 //! - The highest *generation* is the live one. A corrupt generation is marked, and left as it is
-//!   for an operator to study or delete. The copy starts again in the next.
+//!   for an operator to study, until a purge. The copy starts again in the next.
 //! - A server failure is [`StoreError::Unreachable`], which delays the copy but loses nothing.
 //!   A failed read is [`StoreError::Unreadable`], which fails only the work that needed it.
 //! - Only a file that the server reports as missing or short counts as corruption, and only when it is

@@ -44,6 +44,18 @@ impl S3Folder {
         Ok(false)
     }
 
+    /// Deletes the history in this copy's damaged generations. Call it only once a sound copy exists.
+    pub fn delete_damaged(&self) -> Result<()> {
+        for generation in 1..self.generation()? {
+            let folder = self.join(&generation.to_string());
+            if folder.has_history()? {
+                let manifest = folder.read_with_version(MANIFEST)?;
+                UnusedCopy { generation: folder, manifest }.delete()?;
+            }
+        }
+        Ok(())
+    }
+
     /// Examines the copy that is kept here, without taking it from anybody. `None` if its live
     /// generation has nothing to delete.
     pub fn unused_copy(&self) -> Result<Option<UnusedCopy>> {

@@ -18,6 +18,7 @@ fn regions() -> Vec<Name> {
 
 pub(crate) fn spec(kind: StoreKind, tuning: Tuning) -> StoreSpec {
     StoreSpec {
+        purged_through: Default::default(),
         kind,
         buckets: Buckets::ALL,
         attributes: Attributes::freight(),

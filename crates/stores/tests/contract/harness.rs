@@ -36,7 +36,14 @@ impl StoreHarness {
     pub(crate) fn spec(&self) -> StoreSpec {
         let (kind, attributes, tuning) = (self.kind, attributes(), Tuning::tiny());
         let regions = ["east", "central", "west"].map(Into::into).into();
-        StoreSpec { kind, buckets: BUCKETS, attributes, regions, tuning }
+        StoreSpec {
+            kind,
+            buckets: BUCKETS,
+            attributes,
+            regions,
+            purged_through: Default::default(),
+            tuning,
+        }
     }
 
     /// Dropping the store is a crash.

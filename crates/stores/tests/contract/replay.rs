@@ -82,12 +82,15 @@ impl Archives {
 
     fn begin(&self, staging: &MemoryDisk) -> Replay {
         let parts = Vec::from_iter(self.0.iter().map(|(buckets, _)| *buckets));
-        Replay::new((self.1.kind, self.1.regions.clone()), &parts, Arc::new(staging.clone()))
+        Replay::new((self.1.kind.into(), self.1.regions.clone()), &parts, Arc::new(staging.clone()))
     }
 
     fn export(&self, part: usize, after: Position) -> Box<dyn Checkpoint> {
         let (buckets, archive) = &self.0[part];
-        archive.replay_after(after, *buckets, self.1.kind).unwrap().expect("it has saved that far")
+        archive
+            .replay_after(after, *buckets, self.1.kind.into())
+            .unwrap()
+            .expect("it has saved that far")
     }
 
     /// A part starts over whenever `breaks` says so.
@@ -212,8 +215,11 @@ pub(crate) fn refuses_chunks_that_do_not_follow(kind: StoreKind) {
         assert_eq!(refusal, Err(StoreError::BadCheckpoint));
     }
     let (buckets, archive) = &archives.0[0];
-    assert!(archive.replay_after(Position::ZERO, BUCKETS, kind).unwrap().is_none());
+    assert!(archive.replay_after(Position::ZERO, BUCKETS, kind.into()).unwrap().is_none());
     assert!(
-        archive.replay_after(archive.saved().position.next(), *buckets, kind).unwrap().is_none()
+        archive
+            .replay_after(archive.saved().position.next(), *buckets, kind.into())
+            .unwrap()
+            .is_none()
     );
 }

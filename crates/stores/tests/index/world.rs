@@ -27,6 +27,7 @@ pub(crate) fn spec(tuning: Tuning) -> StoreSpec {
     let (indexed, text) = (INDEXED.map(Name::from).into(), TEXT.map(Name::from).into());
     let attributes = Attributes { indexed, text, ..Attributes::default() };
     StoreSpec {
+        purged_through: Default::default(),
         kind: StoreKind::Index,
         buckets: Buckets::ALL,
         attributes,

@@ -38,6 +38,7 @@ fn it_is_seeded_by_a_native_copy_and_seeds_one() {
         let mut harness = StoreHarness::new(StoreKind::Kv, seed);
         let (attributes, tuning) = (model::attributes(), Tuning::tiny());
         let spec = StoreSpec {
+            purged_through: Position::ZERO,
             kind: harness.kind,
             buckets: traffic::BUCKETS,
             attributes,

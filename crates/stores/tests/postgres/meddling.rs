@@ -425,9 +425,12 @@ fn a_replay_disputes_no_other_shard_and_shows_no_position_until_it_ends() {
     }
     let (disk, store) = beside_a_stopped_shard(4);
     let mut export =
-        archive.replay_after(Position::ZERO, spec.buckets, StoreKind::Kv).unwrap().unwrap();
-    let mut replay =
-        Replay::new((StoreKind::Kv, Vec::new()), &[spec.buckets], Arc::new(MemoryDisk::default()));
+        archive.replay_after(Position::ZERO, spec.buckets, StoreKind::Kv.into()).unwrap().unwrap();
+    let mut replay = Replay::new(
+        (StoreKind::Kv.into(), Vec::new()),
+        &[spec.buckets],
+        Arc::new(MemoryDisk::default()),
+    );
     let mut midway = Vec::new();
     while !replay.take(&*store, &export.next_chunk().unwrap()).unwrap() {
         midway.push(disk.sql("SELECT position FROM shards WHERE shard = 0"));

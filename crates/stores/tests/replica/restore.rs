@@ -22,6 +22,7 @@ fn backup_in(folder: &std::path::Path, spec: &StoreSpec) -> Backup {
     store.apply(FoldNumber(1), &[batch]).unwrap();
     store.save().unwrap();
     let summary = BackupSummary {
+        purged_through: Position::ZERO,
         cluster: ClusterId(1),
         log: None,
         position: Position(1),

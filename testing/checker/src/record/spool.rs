@@ -93,7 +93,7 @@ impl Recorder {
                     }
                     _ => Reply::Writes(Vec::new()),
                 };
-                Ok(CallResponse { reply, bookmark: bookmark.clone(), stamp: None })
+                Ok(CallResponse { reply, bookmark: bookmark.clone(), stamp: None, redacted: false })
             });
             let (call, result) = (&write.clone().into_call(ack), result.as_ref().map_err(|it| *it));
             self.exchange(&Exchange { call, result, ..*exchange });

@@ -12,6 +12,7 @@ macro_rules! allow {
 }
 
 mod postgres;
+mod purge;
 mod sets;
 #[cfg(test)]
 mod tests;
@@ -23,7 +24,7 @@ use serde::{Deserialize, Serialize};
 pub use sets::SetPlan;
 
 use super::{Cluster, Membership, Move, NodeConfig, Peer, RoleName, Stage, StoreKind, Version};
-use crate::{Edition, Region, Shard, Timeline};
+use crate::{Edition, Position, Region, Shard, Timeline};
 
 /// A name goes into certificates, hellos and the paths of archives.
 const MAX_NAME_BYTES: usize = 253;
@@ -62,6 +63,10 @@ pub enum Change {
     WriteEdition(Edition),
     /// Adds a set of shards, which takes the place of the one that serves once it is built.
     Build(Box<SetPlan>),
+    /// The same, for a set that leaves out what was erased through this position.
+    BuildPurged(Box<SetPlan>, Position),
+    /// Records that no node has a value that was erased through this position.
+    EndPurge(Position),
     /// Says that the stage of this shard's set is over in one region.
     Pass(RoleName, Region),
     /// Says that a region no longer has all of this shard's set, which is being built.
@@ -168,7 +173,11 @@ impl Cluster {
                 (self.config.file.edition, self.config.next_edition) = (edition, None);
                 Ok(())
             }
-            Change::Build(ref plan) => self.build(plan),
+            Change::Build(ref plan) => self.build(plan, self.serving(plan.kind).purged_through),
+            Change::BuildPurged(ref plan, through) => {
+                self.may_purge(plan.kind, through).and_then(|()| self.build(plan, through))
+            }
+            Change::EndPurge(through) => self.end_purge(through),
             Change::Pass(shard, region) => self.pass(shard, region),
             Change::WithdrawPass(shard, region) => self.withdraw_pass(shard, region),
             Change::AbandonSet(kind) => self.abandon_set(kind),

@@ -47,6 +47,26 @@ impl Cluster {
         Ok(())
     }
 
+    /// Gives the serving set's copies in PostgreSQL, with their rows, to the set that is taking over.
+    /// That has as many shards. Their moves are given up, and a steward plans any that is still needed.
+    pub(super) fn pass_on_sql_copies(&mut self, heir: usize) {
+        let heir = self.config.sets[heir].clone();
+        let old = self.serving(heir.kind).clone();
+        for (from, to) in old.roles().zip(heir.roles()) {
+            let is_wanted = |it: &Peer| RoleName::from(*it) == from && self.postgres(*it).is_some();
+            let copies = Vec::from_iter(self.peers().filter(is_wanted));
+            let incumbents = copies.iter().filter(|copy| self.is_incumbent(**copy));
+            for node in Vec::from_iter(incumbents.filter_map(|copy| self.host(*copy))) {
+                // It has no number left only after hundreds of moves. Its rows are then deleted.
+                if let Ok(copy) = self.next_holder(to.nth(self.region_of(node), 0)) {
+                    self.set_host(copy, Some(node));
+                }
+            }
+            self.config.moves.retain(|it| !copies.contains(&it.role));
+            copies.into_iter().for_each(|copy| self.set_host(copy, None));
+        }
+    }
+
     pub(super) fn drop_sql_copy(&mut self, copy: Peer) -> Result<(), ChangeError> {
         allow!(self.postgres(copy).is_some(), "{copy} is not kept in PostgreSQL");
         allow!(self.move_of(copy).is_none(), "{copy} is moving");

@@ -6,7 +6,7 @@ use serde::{Deserialize, Serialize};
 
 use super::ChangeError;
 use crate::cluster::{MOST_COPIES, Membership, RoleName, SetStage, ShardSet};
-use crate::{Attributes, Bucket, Cluster, Region, Shard, StoreKind, limits};
+use crate::{Attributes, Bucket, Cluster, Position, Region, Shard, StoreKind, limits};
 
 /// An old index follows the log for some minutes more, at the cost of one that serves. Only a small
 /// cluster can build this many in that time.
@@ -52,7 +52,9 @@ impl Cluster {
             "the cluster has used up its numbers for {kind} shards"
         );
         allow!(
-            kind != StoreKind::Kv || self.peers().all(|peer| self.postgres(peer).is_none()),
+            kind != StoreKind::Kv
+                || count == usize::from(self.serving(kind).count)
+                || self.peers().all(|peer| self.postgres(peer).is_none()),
             "the kv shards cannot change, since they have copies in PostgreSQL"
         );
         allow!(
@@ -70,7 +72,11 @@ impl Cluster {
         Ok(())
     }
 
-    pub(super) fn build(&mut self, plan: &SetPlan) -> Result<(), ChangeError> {
+    pub(super) fn build(
+        &mut self,
+        plan: &SetPlan,
+        purged_through: Position,
+    ) -> Result<(), ChangeError> {
         let SetPlan { kind, ref attributes, ref hosts } = *plan;
         self.may_build(kind, hosts.len(), attributes)?;
         allow!(!self.awaits_retirement(kind), "the last {kind} shards have yet to retire");
@@ -97,6 +103,7 @@ impl Cluster {
             stage: SetStage::Building,
             passed: BTreeSet::new(),
             attributes: attributes.clone(),
+            purged_through,
         };
         for (role, nodes) in set.roles().zip(hosts) {
             for &node in nodes {
@@ -117,6 +124,7 @@ impl Cluster {
         match (set.stage, set.kind) {
             _ if set.passed.len() < regions => {}
             (SetStage::Building, kind) => {
+                self.pass_on_sql_copies(at);
                 self.set_stages(&[(at, SetStage::Serving), (kind as usize, SetStage::Retiring)]);
             }
             _ => self.drop_set(at),

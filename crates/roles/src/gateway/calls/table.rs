@@ -139,7 +139,10 @@ impl Calls {
             (Err(error), Some(asked)) => Err(parts.region.blame_bookmark(error, &bookmark, asked)),
             (result, _) => result,
         };
-        let response = |reply| CallResponse { reply, bookmark, stamp: Some(view.stamp()) };
+        let response = |reply| {
+            let redacted = parts.region.may_be_redacted(&reply);
+            CallResponse { reply, bookmark, stamp: Some(view.stamp()), redacted }
+        };
         self.finished.push((entry.caller, result.map(response)));
     }
 

@@ -5,8 +5,8 @@
 
 use std::time::Duration;
 
-use meridian_model::api::{Code, Error};
-use meridian_model::{Caveats, FormerLog, Instant, Position, Restore};
+use meridian_model::api::{Code, Error, Reply};
+use meridian_model::{Caveats, FormerLog, Instant, Position, Restore, StoreKind};
 use meridian_protocol::{Effect, Message, SendTo};
 
 use super::{HomeRegion, Needs};
@@ -41,7 +41,26 @@ impl HomeRegion {
         let mut caveats = self.view.former_log.get().map(FormerLog::caveats).unwrap_or_default();
         caveats.restores.extend(self.view.restore().map(|restore| restore.at));
         caveats.doubtful_times = self.view.doubtful_times().collect();
+        caveats.purged_through = self.history_purged_through();
         (self.view.date().is_some() && !self.lacks_former_log()).then_some(caveats)
+    }
+
+    /// The archive has been purged that far, here or before it was backed up.
+    fn history_purged_through(&self) -> Position {
+        let former = self.view.former_log.get().and_then(|log| log.purged_through.0);
+        self.cluster().serving(StoreKind::Archive).purged_through.max(former.unwrap_or_default())
+    }
+
+    /// See [`CallResponse::redacted`](meridian_model::api::CallResponse::redacted). The archive that was
+    /// asked is purged no further than the one that now serves.
+    pub(crate) fn may_be_redacted(&self, reply: &Reply) -> bool {
+        let (Reply::Read { position, .. }
+        | Reply::Scan { position, .. }
+        | Reply::History { position, .. }) = *reply
+        else {
+            return false;
+        };
+        position < self.history_purged_through()
     }
 
     pub(crate) fn fetch_former_log(&mut self, now: Instant, effects: &mut Vec<Effect>) {

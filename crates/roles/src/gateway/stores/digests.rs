@@ -45,11 +45,16 @@ pub(crate) fn digests(
     answers: Vec<QueryAnswer>,
 ) -> Result<Vec<CopyDigest>, Error> {
     let mut by_shard: BTreeMap<_, Vec<(Region, Digest)>> = BTreeMap::new();
+    let mut counts: BTreeMap<_, BTreeMap<Shard, Vec<u64>>> = BTreeMap::new();
     for (copy, answer) in copies.iter().zip(answers) {
-        let (Peer::Store { region, kind, shard, .. }, QueryAnswer::Digest(digest)) =
-            (*copy, answer)
-        else {
-            return Err(mismatch());
+        let Peer::Store { region, kind, shard, .. } = *copy else { return Err(mismatch()) };
+        let digest = match answer {
+            QueryAnswer::Digest(digest) => digest,
+            QueryAnswer::PurgedDigest { digest, unpurged } => {
+                counts.entry((region, kind)).or_default().entry(shard).or_default().push(unpurged);
+                digest
+            }
+            _ => return Err(mismatch()),
         };
         by_shard.entry((kind, shard)).or_default().push((region, digest));
     }
@@ -80,7 +85,10 @@ pub(crate) fn digests(
         for copy in 0..shards.values().map(Vec::len).max().unwrap_or(0) {
             let parts = shards.values().map(|copies| copies[copy.min(copies.len() - 1)]);
             let digest = parts.reduce(add).unwrap_or_default();
-            sums.push(CopyDigest { region, kind, copy: copy as u8, digest });
+            let unpurged = counts.get(&(region, kind)).map(|shards| {
+                shards.values().map(|it| it[copy.min(it.len() - 1)]).fold(0, u64::saturating_add)
+            });
+            sums.push(CopyDigest { region, kind, copy: copy as u8, digest, unpurged });
         }
     }
     Ok(sums)

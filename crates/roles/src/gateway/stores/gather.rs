@@ -96,6 +96,7 @@ fn has_data(answer: &QueryAnswer) -> bool {
         QueryAnswer::Events { .. }
         | QueryAnswer::ChangedKeys { .. }
         | QueryAnswer::Digest(_)
+        | QueryAnswer::PurgedDigest { .. }
         | QueryAnswer::Digesting { .. }
         | QueryAnswer::Position(_)
         | QueryAnswer::Undated(_) => false,

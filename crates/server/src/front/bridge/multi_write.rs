@@ -143,7 +143,7 @@ impl Drop for MultiWrite {
             [Err(first), ..] if results.iter().all(is_refused) => Err(first.clone()),
             _ => {
                 let bookmark = bookmark.unwrap_or_else(|| self.sent.clone());
-                Ok(CallResponse { reply: Reply::Writes(results), bookmark, stamp })
+                Ok(CallResponse { reply: Reply::Writes(results), bookmark, stamp, redacted: false })
             }
         });
     }

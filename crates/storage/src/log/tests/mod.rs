@@ -41,6 +41,7 @@ impl ReferenceLog {
             DiskChange::Trim { tape, through } => {
                 self.records.retain(|(on, index), _| *on != tape || *index > through);
             }
+            DiskChange::Purge(_) => {}
             DiskChange::Clear { tape } => self.records.retain(|(on, _), _| *on != tape),
             DiskChange::Put { tape, key, value } => drop(self.metadata.insert((tape, key), value)),
         }

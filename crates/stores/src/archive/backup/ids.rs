@@ -3,6 +3,7 @@
 use std::collections::BTreeMap;
 
 use anyhow::Result;
+use meridian_model::codec::Trailing;
 use meridian_model::{FormerLog, Position};
 
 use super::Backup;
@@ -37,6 +38,8 @@ impl Backup {
         let RecentNames { known, has_forgotten } = self.names(through)?;
         let sequences = known.into_iter().map(|(name, (_, sequence))| (name, sequence));
         let mut former = FormerLog::new(&self.gaps(through)?, sequences.collect());
+        let purged_through = self.summary.purged_through.max(self.summary.caveats.purged_through);
+        former.purged_through = Trailing::unless_default(purged_through);
         former.lacks_names = has_forgotten;
         Ok(former)
     }

@@ -24,6 +24,9 @@ pub struct BackupSource {
     pub cluster: ClusterId,
     pub log: Option<LogId>,
     pub shards: u16,
+    /// That of the archive's set. A purge changes the history, so it needs a new folder.
+    #[serde(default, skip_serializing_if = "Position::is_zero")]
+    pub purged_through: Position,
 }
 
 impl BackupSource {
@@ -61,6 +64,11 @@ impl BackupSource {
 
     fn require(self, owner: Self, location: &Location) -> Result<()> {
         ensure!(
+            owner.cluster != self.cluster || owner.purged_through >= self.purged_through,
+            "{location} holds a backup from before the last purge, with the values that were erased: \
+             use a new folder, and then delete that one"
+        );
+        ensure!(
             owner == self,
             "{location} holds a backup of another cluster, or of other shards: use a new folder"
         );
@@ -77,6 +85,9 @@ pub struct BackupSummary {
     /// That includes every entry of this time or earlier.
     pub time: Option<Date>,
     pub shards: u16,
+    /// See [`BackupSource::purged_through`].
+    #[serde(default, skip_serializing_if = "Position::is_zero")]
+    pub purged_through: Position,
     /// For a restore that makes its own cluster.
     pub attributes: Attributes,
     /// The cluster lost the write at this position, and release 0.2.0 went on adding to the backup.
@@ -119,7 +130,8 @@ impl BackupSummary {
     }
 
     pub fn source(&self) -> BackupSource {
-        BackupSource { cluster: self.cluster, log: self.log, shards: self.shards }
+        let Self { cluster, log, shards, purged_through, .. } = *self;
+        BackupSource { cluster, log, shards, purged_through }
     }
 
     /// Release 0.2.0 wrote no `source.json`, and no later one adds that to a finished backup. Release

@@ -62,7 +62,9 @@ fn fold(number: u64, after: Position, buckets: Buckets) -> FeedBatch {
 /// The shards end their objects at different positions.
 fn write_backup(folder: &Path, shards: u16, folds: u64) -> Vec<Arc<dyn Store>> {
     let (location, cluster) = (Location::Folder(folder.into()), ClusterId(1));
-    BackupSource { cluster, log: None, shards }.begin(&location).unwrap();
+    BackupSource { cluster, log: None, shards, purged_through: Position::ZERO }
+        .begin(&location)
+        .unwrap();
     let imported = (0..ENTITIES).map(|it| common::set(&key(it), "a", ValueRef::Boolean(true)));
     let imported = BTreeMap::from_iter(imported.map(|write| (write.entity, write.changes)));
     let write = |shard| {
@@ -81,6 +83,7 @@ fn write_backup(folder: &Path, shards: u16, folds: u64) -> Vec<Arc<dyn Store>> {
     let stores = Vec::from_iter((0..shards).map(write));
     let (position, time) = (stores[0].saved().position, Some(Date::from_micros(10 * folds)));
     let summary = BackupSummary {
+        purged_through: Position::ZERO,
         cluster,
         log: None,
         position,

@@ -92,6 +92,7 @@ pub(super) fn open(location: &Location) -> Result<Option<Backup>> {
          no writes, stop it, and copy them again"
     );
     let summary = BackupSummary {
+        purged_through: Position::ZERO,
         cluster,
         log: None,
         position,

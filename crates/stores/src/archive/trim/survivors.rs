@@ -7,13 +7,17 @@
 //! If the last write has an `as_of`, the write that won is kept as well. So is the last one that could
 //! not lose, which hides any greater mark before it from a replay that reads more than the survivors.
 //!
+//! Every erasure's marker is kept, and each attribute's first value after it. A purge drops what comes
+//! before a marker, and its indexes then order their hits by what is left.
+//!
 //! An entity's writes are spread over all the objects. So they are read one range of keys at a time,
 //! and the range narrows whenever it outgrows its memory.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use meridian_model::{Key, Mark, Name, ValueRef};
+use meridian_model::{Key, Mark, Name, ValueRef, erasure};
+use meridian_protocol::planted::Bug;
 
 use crate::Result;
 use crate::archive::blob_store::BlobStore;
@@ -69,7 +73,11 @@ struct KeyRange {
 #[derive(Default)]
 struct EntityWrites {
     removal: Option<Slot>,
+    /// Those that have been written since the last erasure, or by it.
     attributes: BTreeMap<Name, AttributeWrites>,
+    /// The removals and the markers of its erasures, and the first values before each.
+    erasures: Vec<Slot>,
+    erased_values: Vec<Slot>,
     bytes: usize,
 }
 
@@ -103,8 +111,11 @@ impl Survivors {
             return self.range.read(blobs, object, memory);
         }
         let KeyRange { end, entities, .. } = std::mem::take(&mut self.range);
-        for EntityWrites { removal, attributes, .. } in entities.into_values() {
-            removal.into_iter().for_each(|slot| self.kept.insert(slot));
+        for EntityWrites { removal, attributes, erasures, erased_values, .. } in
+            entities.into_values()
+        {
+            removal.into_iter().chain(erasures).for_each(|slot| self.kept.insert(slot));
+            erased_values.into_iter().for_each(|slot| self.blanked.insert(slot));
             for AttributeWrites { first_value, last, contest } in attributes.into_values() {
                 first_value.into_iter().for_each(|slot| self.blanked.insert(slot));
                 let earlier = contest.map(|it| [it.last_certain, Some(it.winner)]);
@@ -196,7 +207,14 @@ impl KeyRange {
         self.bytes -= entity.bytes;
         entity.bytes = entity.bytes.max(ENTITY_BYTES + row.entity.len());
         entity.removal = slots.next().filter(|_| row.removed).or(entity.removal);
+        let is_erasure = row.is_erasure() && !Bug::DropOldMarkers.is_planted();
+        if is_erasure {
+            let erased = std::mem::take(&mut entity.attributes).into_values();
+            entity.erased_values.extend(erased.filter_map(|it| it.first_value));
+            entity.erasures.extend(entity.removal);
+        }
         for (&(name, value), last) in row.changes.iter().zip(slots) {
+            entity.erasures.extend((is_erasure && name == erasure::MARKER).then_some(last));
             let writes = entity.attributes.entry(name.into()).or_insert_with(|| {
                 entity.bytes += ATTRIBUTE_BYTES + name.len();
                 AttributeWrites { first_value: None, last, contest: None }

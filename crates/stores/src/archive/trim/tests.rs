@@ -272,10 +272,10 @@ fn replayed_from(kind: StoreKind, tuning: Tuning, donors: &[(&dyn Store, u64)]) 
     let (spec, disk) = (common::spec(kind, tuning), MemoryDisk::default());
     let store = crate::open(&spec, Medium::Memory(&disk)).unwrap();
     let mut replay =
-        Replay::new((kind, spec.regions), &[Buckets::ALL], Arc::new(MemoryDisk::default()));
+        Replay::new((kind.into(), spec.regions), &[Buckets::ALL], Arc::new(MemoryDisk::default()));
     for (donor, until) in donors {
         let after = store.applied().position;
-        let mut chunks = donor.replay_after(after, Buckets::ALL, kind).unwrap().unwrap();
+        let mut chunks = donor.replay_after(after, Buckets::ALL, kind.into()).unwrap().unwrap();
         while store.applied().position.0 < *until
             && !replay.take(&*store, &chunks.next_chunk().unwrap()).unwrap()
         {}
@@ -371,7 +371,7 @@ fn assert_replays_alike(based: &dyn Store, whole: &dyn Store) -> [Position; 2] {
 
 fn replayed_bytes(archive: &dyn Store) -> usize {
     let mut chunks =
-        archive.replay_after(Position::ZERO, Buckets::ALL, StoreKind::Kv).unwrap().unwrap();
+        archive.replay_after(Position::ZERO, Buckets::ALL, StoreKind::Kv.into()).unwrap().unwrap();
     let chunks = std::iter::repeat_with(|| chunks.next_chunk().unwrap());
     chunks.take_while(|chunk| !chunk.last).map(|chunk| chunk.data.len()).sum()
 }

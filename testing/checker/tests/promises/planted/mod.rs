@@ -426,7 +426,13 @@ fn digests_differ() {
         move |world: &mut CheckerWorld| {
             let copy = |terms| {
                 let digest = Digest { terms: Some(terms), ..Digest::default() };
-                CopyDigest { region: Region(0), kind: StoreKind::Index, copy: 0, digest }
+                CopyDigest {
+                    region: Region(0),
+                    kind: StoreKind::Index,
+                    copy: 0,
+                    digest,
+                    unpurged: None,
+                }
             };
             let op = world.send(0, Call::Verify { resume: None });
             part!(op, Reply::Verify { copies, .. } => copies.extend(terms.map(copy)));

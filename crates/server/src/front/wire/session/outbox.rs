@@ -208,6 +208,7 @@ mod tests {
             count: None,
         };
         let answer = Ok(CallResponse {
+            redacted: false,
             reply,
             bookmark: Bookmark::at(ClusterId(1), Position(1)),
             stamp: None,

@@ -103,7 +103,8 @@ public final class Listing<T> implements Iterable<T> {
       }
       hasNext = page.next().isPresent();
       page.next().ifPresent(token -> request.put("page", token));
-      return new Page<>(page.position(), page.items(), page.next(), page.partial(), total);
+      return new Page<>(
+          page.position(), page.items(), page.next(), page.partial(), total, page.redacted());
     }
   }
 

@@ -271,7 +271,8 @@ public final class Meridian implements AutoCloseable {
                 items.apply(answer),
                 answer.optionalText("next_page"),
                 answer.isTrue("partial"),
-                answer.optionalInteger("count"));
+                answer.optionalInteger("count"),
+                answer.isTrue("redacted"));
     Listing.Fetcher<T> fetcher =
         (body, anchor) -> {
           if (!path.equals("history")) {

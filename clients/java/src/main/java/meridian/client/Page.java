@@ -13,9 +13,15 @@ import java.util.OptionalLong;
  *     scan's can
  * @param total the number of hits in all pages, if a search {@linkplain Query#withTotal asked for
  *     it}
+ * @param redacted as in a {@link Snapshot}
  */
 public record Page<T>(
-    long position, List<T> items, Optional<String> next, boolean partial, OptionalLong total) {
+    long position,
+    List<T> items,
+    Optional<String> next,
+    boolean partial,
+    OptionalLong total,
+    boolean redacted) {
   /** Copies the items. */
   public Page {
     items = List.copyOf(items);

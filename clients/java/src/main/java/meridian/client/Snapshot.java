@@ -5,11 +5,21 @@ import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.NoSuchElementException;
 
-/** Some entities as they were at one position, by key. */
-public record Snapshot(long position, Map<String, Entity> entities) {
+/**
+ * Some entities as they were at one position, by key.
+ *
+ * @param redacted whether it is from before a purge, so that entities which have been erased since
+ *     may be missing
+ */
+public record Snapshot(long position, Map<String, Entity> entities, boolean redacted) {
   /** Copies the entities. */
   public Snapshot {
     entities = Collections.unmodifiableMap(new LinkedHashMap<>(entities));
+  }
+
+  /** One that is not redacted. */
+  public Snapshot(long position, Map<String, Entity> entities) {
+    this(position, entities, false);
   }
 
   /**
@@ -29,6 +39,6 @@ public record Snapshot(long position, Map<String, Entity> entities) {
     var entities = new LinkedHashMap<String, Entity>();
     Entity.allFromJson(answer.object("entities"))
         .forEach(entity -> entities.put(entity.key(), entity));
-    return new Snapshot(answer.integer("position"), entities);
+    return new Snapshot(answer.integer("position"), entities, answer.isTrue("redacted"));
   }
 }
