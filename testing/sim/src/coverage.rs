@@ -71,6 +71,7 @@ impl PathCoverage {
             Ok(response) if response.says_read_again() => {
                 self.note("turn: caller told to read again");
             }
+            Ok(CallResponse { redacted: true, .. }) => self.note("answer: redacted"),
             Ok(CallResponse { reply: Reply::Transact(outcome), .. }) if outcome.omits_values() => {
                 self.note("answer: resend, without its values");
             }
@@ -130,6 +131,7 @@ impl PathCoverage {
                 self.note("recovery: Raft snapshot")
             }
             DiskChange::Clear { .. } => self.note("recovery: follower rebased"),
+            DiskChange::Purge(_) => {}
             DiskChange::Trim { .. } => self.note("log: trimmed"),
             DiskChange::Append { .. } | DiskChange::Put { .. } => {}
         }

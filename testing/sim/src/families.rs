@@ -75,6 +75,12 @@ const FAMILIES: &[SeedFamily] = &[
     family("racing clocks", FAST_CLOCKS, 1, 16),
     family("recovery under load", BUSY_RECOVERIES, 4, 100),
     family("widened intervals", WIDE, 6, 6),
+    family("purges", PURGES, 6, 40).reaching(&[
+        "answer: redacted",
+        "purge: a secret was in a log",
+        "purge: a secret was in a store",
+        "purge: ended",
+    ]),
     family("reshards", RESHARDS, 2, 30),
     family("retention", RETENTION, 24, 100).reaching(&["answer: history, partly forgotten"]),
     family("broken links", GREY, 24, 400).reaching(&["grey: progress required of a gateway"]),

@@ -29,7 +29,8 @@ struct SimArgs {
     /// from 2500000000 on, each forgets
     /// request ids within seconds; from 2750000000 on, each has runs of writes; from 3000000000 on, each
     /// has clocks that race, and from 3500000000 on they are in every region;
-    /// from 4000000000 on, most writes have an `as_of`; from 5000000000 on, clients erase entities.
+    /// from 4000000000 on, most writes have an `as_of`; from 5000000000 on, clients erase entities,
+    /// and from 6000000000 on those are purged.
     #[arg(value_parser = parse_seeds, default_value = "0..2000")]
     seeds: Range<u64>,
     /// Sweep the seeds of every family that CI runs, and check the paths that they reach.

@@ -7,7 +7,8 @@ use std::{iter, thread};
 use meridian_protocol::planted::{Bug, plant};
 use meridian_sim::{
     CHAINS, CHANGES, DEPOSED_LEADERS, DISASTERS, Detail, ERASURES, FORGETFUL, LAGS, MARKS,
-    PHANTOMS, REPLACEMENTS, RESHARDS, ROLLBACKS, RUNS, SKEWED_SNAPSHOTS, SNAPSHOTS, erosions, run,
+    PHANTOMS, PURGES, REPLACEMENTS, RESHARDS, ROLLBACKS, RUNS, SKEWED_SNAPSHOTS, SNAPSHOTS,
+    erosions, run,
 };
 
 /// A small part of the sweep that every change must pass. The search stops at the first catch.
@@ -326,4 +327,29 @@ fn a_history_that_goes_back_past_an_erasure() {
 #[test]
 fn a_write_that_follows_a_pointer_into_the_ledger() {
     assert_caught_from(ERASURES, Bug::PointIntoLedger, "wrong verdict");
+}
+
+#[test]
+fn a_purge_that_takes_the_archive_first() {
+    assert_caught_from(PURGES, Bug::PurgeArchiveFirst, "wrong order of hits");
+}
+
+#[test]
+fn a_base_without_its_markers() {
+    assert_caught_from(PURGES, Bug::DropOldMarkers, "wrong order of hits");
+}
+
+#[test]
+fn a_donor_that_is_short_of_the_purge() {
+    assert_caught_from(PURGES, Bug::DonateShortOfPurge, "erased values are left");
+}
+
+#[test]
+fn a_purged_set_that_follows_the_log_from_its_start() {
+    assert_caught_from(PURGES, Bug::FollowIntoPurgedSet, "erased values are left");
+}
+
+#[test]
+fn an_outcome_that_keeps_its_values_through_an_erasure() {
+    assert_caught_from(ERASURES, Bug::KeepErasedOutcomes, "wrong verdict");
 }

@@ -41,6 +41,8 @@ pub(crate) enum Action {
     Conditional,
     /// Erases an entity, by itself or among other writes.
     Erase,
+    /// Writes a value that no other write has, so that disks can be searched for it.
+    WriteSecret,
     Read,
     Search,
     /// One with filters, a sort, attributes or a count.
@@ -98,6 +100,14 @@ impl SimClient {
                 self.transact(transaction).await;
             }
             Action::Erase => self.erase().await,
+            Action::WriteSecret => {
+                let secret = crate::purges::secret(&mut self.rng);
+                let changes =
+                    [("description", Some(ValueRef::String(&secret)))].into_iter().collect();
+                let (idempotency_key, ack) = (Some(self.idempotency_key()), Ack::Regional);
+                let entity = data::entity(&mut self.rng);
+                self.submit(Call::Write { idempotency_key, entity, changes, ack }).await;
+            }
             Action::Read => {
                 let (entities, at) = (self.any_entities(), self.any_snapshot());
                 self.ask(Call::Read { entities, at }, None).await;

@@ -328,7 +328,7 @@ impl SimClient {
     fn learn(
         &mut self,
         call: &Call,
-        CallResponse { reply, bookmark, stamp }: CallResponse,
+        CallResponse { reply, bookmark, stamp, .. }: CallResponse,
     ) -> Reply {
         self.keep_stamp(stamp);
         let TrackedBookmark { bookmark: known, cover } = &mut self.session;

@@ -20,9 +20,15 @@ impl Oracle {
         if self.is_off {
             return;
         }
-        let Some(open) = self.open_calls.remove(&id.0) else {
+        let Some(mut open) = self.open_calls.remove(&id.0) else {
             return self.run_answered(id, answer);
         };
+        if let Ok(CallResponse { reply, redacted, .. }) = answer {
+            // Either may be due to an erasure that comes after its position.
+            let omits_values = matches!(reply, Reply::Transact(it) if it.omits_values());
+            open.checked_at = if *redacted || omits_values { self.head() } else { Position::ZERO };
+            open.is_redacted = *redacted;
+        }
         let (call, is_operation) = (&open.call, OperationId::of_call(&open.call).is_some());
         assert!(answer.is_err() || !open.context.invalid, "bad input was accepted: {call:?}");
         let is_lost = self.covers_a_loss(answer.as_ref().ok().map(|response| &response.bookmark));
@@ -82,8 +88,9 @@ impl Oracle {
 
     pub(super) fn check_held_answers(&mut self) {
         let scanned = self.scan.head;
-        let is_due = |(.., answer): &mut (_, _, Result<Reply, Error>)| {
-            !answer.as_ref().is_ok_and(|reply| position_in(reply) > scanned)
+        let is_due = |(_, open, answer): &mut (_, OpenCall, Result<Reply, Error>)| {
+            open.checked_at <= scanned
+                && !answer.as_ref().is_ok_and(|reply| position_in(reply) > scanned)
         };
         while let Some((id, open, answer)) = self.held.pop_front_if(is_due) {
             match answer {
@@ -95,6 +102,12 @@ impl Oracle {
 
     fn check_reply(&mut self, id: CallId, open: &OpenCall, reply: &Reply) {
         match (&open.call, reply) {
+            (Call::Read { at, .. } | Call::PipelinedRead { at, .. } | Call::Scan { at, .. }, _)
+                if open.is_redacted =>
+            {
+                self.check_snapshot(open, *at, position_in(reply));
+                self.check_redacted_snapshot(&open.call, reply);
+            }
             (Call::Write { .. }, &Reply::Write { position: Some(position) }) => {
                 self.check_global_ack(open, &Outcome::Committed { position });
             }
@@ -151,8 +164,12 @@ impl Oracle {
                     pages.changes = writes.iter().rposition(|it| it.1.is_erasure()).unwrap_or(0);
                 }
                 let changes = self.pass_forgotten(entity, &mut pages, changes);
-                self.check_history(entity, &pages, changes, next_page.is_none());
-                pages.changes += changes.len();
+                pages.changes += if open.is_redacted {
+                    self.check_redacted_history(entity, &pages, changes, next_page.is_none())
+                } else {
+                    self.check_history(entity, &pages, changes, next_page.is_none());
+                    changes.len()
+                };
                 self.pages.insert(id.0, pages);
             }
             // No entity here is larger than a page.
@@ -192,11 +209,17 @@ impl Oracle {
     }
 
     fn check_global_ack(&mut self, open: &OpenCall, told: &Outcome) {
+        let last_erasure = self.state.erasures.last().copied();
         let (op, operation) = self.operation(OperationId::of_call(&open.call));
         // Even a first send may be answered for a copy of it.
         let first = operation.outcome.as_ref();
-        let logged = if told.omits_values() { first.map(as_remembered) } else { first.cloned() };
-        assert_eq!(Some(told), logged.as_ref(), "the answer to {op:?} is not in the log");
+        let remembered = |erasure| first.map(|first| as_remembered(first, erasure));
+        let logged = match told.omits_values() {
+            true => [None, last_erasure].map(remembered),
+            false => [first.cloned(), None],
+        };
+        let is_logged = logged.contains(&Some(told.clone()));
+        assert!(is_logged, "the answer to {op:?} is not in the log: {told:?}, not {logged:?}");
     }
 
     fn check_error(&mut self, open: &OpenCall, error: &Error) {
@@ -421,6 +444,8 @@ impl Oracle {
                 assert!(listed, "verify leaves out r{region}'s {kind}: {copies:?}");
             }
         }
+        let is_purged = copies.iter().all(|copy| copy.unpurged.unwrap_or(0) == 0);
+        assert!(is_purged, "erased values are left in an archive: {copies:?}");
         for (nth, name) in Digest::NAMES.into_iter().enumerate() {
             let sums: Vec<u64> = copies.iter().filter_map(|copy| copy.digest.sums()[nth]).collect();
             let kinds = if name == "order" { 1 } else { 2 };

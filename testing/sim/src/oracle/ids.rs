@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use meridian_model::api::{Call, IdempotencyKey};
-use meridian_model::{Decline, Key, LogExtent, Outcome, Peer, Region, RequestId, Value};
+use meridian_model::{Decline, Key, LogExtent, Outcome, Peer, Position, Region, RequestId, Value};
 use meridian_protocol::disk::TapeId;
 use meridian_protocol::records::{self, StripeLength};
 use meridian_protocol::{Message, TapeMessage};
@@ -135,8 +135,8 @@ impl Oracle {
 }
 
 /// What a resend gets. No outcome here names enough fields to be cut short.
-pub(super) fn as_remembered(first: &Outcome) -> Outcome {
-    let mut outcome = first.clone();
+pub(super) fn as_remembered(first: &Outcome, last_erasure: Option<Position>) -> Outcome {
+    let (mut outcome, is_before_erasure) = (first.clone(), Some(first.position()) < last_erasure);
     let (values, omitted): (Vec<&mut Option<Value>>, _) = match &mut outcome {
         Outcome::Rejected { conflicts, values_omitted, .. } => {
             (conflicts.iter_mut().map(|conflict| &mut conflict.value).collect(), values_omitted)
@@ -147,10 +147,16 @@ pub(super) fn as_remembered(first: &Outcome) -> Outcome {
         Outcome::Declined { reason: Decline::WrongType { found, .. }, values_omitted, .. } => {
             (vec![found], values_omitted)
         }
+        Outcome::Declined { reason: Decline::Overflow { found, .. }, values_omitted, .. }
+            if is_before_erasure =>
+        {
+            (*found, *values_omitted) = (0.into(), true);
+            return outcome;
+        }
         _ => return outcome,
     };
     let sizes = values.iter().filter_map(|value| value.as_ref().map(Value::size));
-    if sizes.sum::<usize>() > VALUES_BYTES {
+    if (is_before_erasure && sizes.clone().count() > 0) || sizes.sum::<usize>() > VALUES_BYTES {
         *omitted = true;
         values.into_iter().for_each(|value| *value = None);
     }

@@ -15,6 +15,7 @@ use super::serial::same;
 pub(super) struct OracleState {
     histories: BTreeMap<Key, Vec<(Position, Write)>>,
     entries: Vec<ChangeEvent>,
+    pub(super) erasures: Vec<Position>,
 }
 
 impl OracleState {
@@ -27,7 +28,26 @@ impl OracleState {
             let history = self.histories.entry(write.entity.clone()).or_default();
             history.push((entry.position, write.clone()));
         }
+        self.erasures.extend(entry.writes.iter().any(Write::is_erasure).then_some(entry.position));
         self.entries.push(entry);
+    }
+
+    /// As it would be after a purge through this position.
+    pub(super) fn purged(&self, through: Position) -> Self {
+        let mut histories = self.histories.clone();
+        for history in histories.values_mut() {
+            let last = history.iter().rposition(|(at, it)| *at <= through && it.is_erasure());
+            for (at, write) in &mut history[..last.unwrap_or(0)] {
+                let marker = write.changes.iter().filter(|(name, _)| *name == "_meridian/erased");
+                // An import is left as a write of nothing, so that each write keeps its place.
+                (write.removed, write.changes) = (*at > Position::ZERO, marker.collect());
+            }
+        }
+        Self { histories, entries: self.entries.clone(), erasures: self.erasures.clone() }
+    }
+
+    pub(super) fn writes(&self) -> impl Iterator<Item = &Write> {
+        self.histories.values().flatten().map(|(_, write)| write)
     }
 
     /// Each write with its version. An import has version 0, but takes effect at position 1.

@@ -49,7 +49,7 @@ impl Store for CostlyStore<'_> {
         compact(retention: Option<std::time::Duration>) -> Result<bool, StoreError>;
         checkpoint() -> Result<Option<Box<dyn Checkpoint>>, StoreError>;
         checkpoint_after(after: Position) -> Result<Option<Box<dyn Checkpoint>>, StoreError>;
-        replay_after(after: Position, buckets: Buckets, into: meridian_model::StoreKind)
+        replay_after(after: Position, buckets: Buckets, into: meridian_stores::ReplayTarget)
             -> Result<Option<Box<dyn Checkpoint>>, StoreError>;
         inherit(span: &FeedBatch, history: &meridian_stores::ReplayedHistory) -> ();
         restore(chunk: &Chunk) -> Result<(), StoreError>;

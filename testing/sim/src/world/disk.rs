@@ -10,7 +10,7 @@ use std::ops::RangeInclusive;
 use std::sync::{Arc, Mutex, MutexGuard};
 
 use bytes::Bytes;
-use meridian_model::Index;
+use meridian_model::{FoldNumber, Index};
 use meridian_protocol::disk::{
     DiskChange, DiskIdentity, MetadataKey, RecoveredDisk, RecoveredTape, SyncId, TapeId, TapeLoad,
     TapeReader, TapeRecord,
@@ -51,9 +51,9 @@ impl SimTape {
     }
 }
 
-/// Everything on one disk at one moment.
+/// Everything on one disk at one moment, and the cut for which it was last purged.
 #[derive(Clone, Debug, Default)]
-pub(crate) struct DiskImage(BTreeMap<TapeId, SimTape>, DiskIdentity);
+pub(crate) struct DiskImage(BTreeMap<TapeId, SimTape>, DiskIdentity, FoldNumber);
 
 impl DiskImage {
     pub(super) fn id(&self) -> u64 {
@@ -64,18 +64,33 @@ impl DiskImage {
         self.1.id = id;
     }
 
+    pub(super) fn purged(&self) -> FoldNumber {
+        self.2
+    }
+
+    /// Every record and every value of metadata.
+    pub(super) fn contents(&self) -> Vec<Vec<u8>> {
+        let records = self.0.values().flat_map(|tape| &tape.records).map(|record| &record.data);
+        let metadata = self.0.values().flat_map(|tape| tape.metadata.values());
+        records.chain(metadata).map(|bytes| bytes.to_vec()).collect()
+    }
+
     fn apply(&mut self, change: &DiskChange) {
-        let (DiskChange::Append { tape: id, .. }
-        | DiskChange::Trim { tape: id, .. }
-        | DiskChange::Clear { tape: id }
-        | DiskChange::Put { tape: id, .. }) = change;
-        let tape = self.0.entry(id.slot()).or_default();
         match change {
-            DiskChange::Append { first, records, .. } => tape.append(*id, *first, records),
-            DiskChange::Trim { through, .. } => tape.trim(*through),
-            DiskChange::Clear { .. } => tape.records.clear(),
-            DiskChange::Put { key, value, .. } => drop(tape.metadata.insert(*key, value.clone())),
+            DiskChange::Append { tape, first, records } => {
+                self.tape(*tape).append(*tape, *first, records)
+            }
+            DiskChange::Trim { tape, through } => self.tape(*tape).trim(*through),
+            DiskChange::Clear { tape } => self.tape(*tape).records.clear(),
+            DiskChange::Put { tape, key, value } => {
+                drop(self.tape(*tape).metadata.insert(*key, value.clone()))
+            }
+            DiskChange::Purge(cut) => self.2 = *cut,
         }
+    }
+
+    fn tape(&mut self, id: TapeId) -> &mut SimTape {
+        self.0.entry(id.slot()).or_default()
     }
 
     fn get(&self, tape: TapeId, index: Index) -> Option<&TapeRecord> {

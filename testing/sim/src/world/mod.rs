@@ -15,6 +15,7 @@ mod loading;
 mod network;
 mod nodes;
 mod process;
+mod purging;
 mod replacing;
 mod shared_core;
 mod shedding;

@@ -71,6 +71,19 @@ impl World {
         running.any(|(node, it)| it.leftovers(node).next().is_some())
     }
 
+    /// Whether every node that has not been removed is running, by the latest configuration.
+    pub(crate) fn are_all_up(&self) -> bool {
+        let is_current =
+            |node: NodeIndex| self.nodes[node].cluster.version() == self.cluster.version();
+        self.cluster.present_nodes().all(|node| self.is_up(node) && is_current(node))
+    }
+
+    /// Those of the nodes that have not been removed.
+    pub(super) fn present_folders(&self) -> impl Iterator<Item = &SimProcess> {
+        let folders = self.cluster.present_nodes().flat_map(|it| self.nodes[it].folders.values());
+        folders.map(|pid| &self.processes[*pid])
+    }
+
     /// It stays down until a matching [`World::restart_node`].
     pub(crate) fn crash_node(&mut self, node: NodeIndex) {
         self.nodes[node].down += 1;
