@@ -157,6 +157,7 @@ Triples are east / central / west, in ms. The least that physics allows a commit
 - [large-entities](large-entities.md): no limit on an entity's size, and a row for each attribute of a large one.
 - [as-of](as-of.md): a plain write may yield to a newer one, and each store decides that by one rule.
 - [as-of-outside](as-of-outside.md): followers, exports and checkers, once a write can lose.
+- [erasure](erasure.md): an erasure is three ordinary writes, and a restore repeats those that it undoes.
 - [postgres-tls](postgres-tls.md): TLS to PostgreSQL is the default, and OpenSSL judges the certificates.
 - [postgres-subscribers](postgres-subscribers.md): a logical subscriber checks its own rows.
 - [postgres-replica](postgres-replica.md): PostgreSQL as a store. *It superseded a follower of the stream.*

@@ -33,4 +33,4 @@ Erasure will need keys and attributes of its own, and users must have a release 
 under `_meridian/` is `invalid`. Reads still work, so nothing that was stored is hidden. Removals are refused too, since a null write is to be erasure's marker.
 
 **One way in is left.** A transaction's write may take its key from an attribute's value, with `from`. The certifier resolves that, and an old fold must give the same verdict for ever.
-So refusing such a key needs a rule that starts at a fold. Nothing reads the reserved names yet, and that rule must land with the first feature that does.
+So refusing such a key needs a rule that starts at a fold. Nothing reads the reserved names yet, and that rule must land with the first feature that does. It came with [erasure](erasure.md).

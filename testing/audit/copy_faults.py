@@ -127,7 +127,7 @@ def refuses_damage(op: Operator, backup: Path) -> bool:
     whole = file.read_bytes()
     at = op.random.randrange(len(whole))
     file.write_bytes(whole[:at] + bytes([whole[at] ^ 1]) + whole[at + 1 :])
-    commands = (("backup", "--check", backup), ("restore", "--from", backup))
+    commands = (("backup", "--check", backup), ("restore", "--no-erasures", "--from", backup))
     ends = [subprocess.run(op.demo.command(*it), capture_output=True) for it in commands]
     file.write_bytes(whole)
     return all(it.returncode == 1 for it in ends)
@@ -172,7 +172,7 @@ def restore(old: Operator, new: Operator, position: int, splits_trimmed: bool) -
     """
     backup = old.demo.folder / "backup"
     old.require("a damaged backup is refused", 26, refuses_damage(new, backup))
-    command = Command(new, "restore", "--from", str(backup), "--at", str(position))
+    command = Command(new, "restore", "--no-erasures", "--from", str(backup), "--at", str(position))
     new.wait(0.2, 2)
     new.fault("kill", new.node())
     command.kill()

@@ -276,7 +276,7 @@ class Drill:
         if is_on_s3:
             self.site.servers["S3"] = old.servers["S3"]
             self.site.env |= {key: it for key, it in old.env.items() if key.startswith("AWS_")}
-        report = self.order("restore", "--from", backup)
+        report = self.order("restore", "--no-erasures", "--from", backup)
         assert report["restored_through"] == position, f"{report}, from a backup of {position}"
         self.check_stores(restored_through=position)
 

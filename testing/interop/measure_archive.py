@@ -106,7 +106,11 @@ def restore(folder: Path, entities: int = 10_000_000) -> None:
         shutil.rmtree(old.dir)
         print(f"= {source}: {mebibytes(backup)} MiB; {backed_up}", flush=True)
         with Cluster.alone(folder / source) as new:
-            print("=", timed("restore", "--cluster", new.file, "--from", backup), flush=True)
+            print(
+                "=",
+                timed("restore", "--no-erasures", "--cluster", new.file, "--from", backup),
+                flush=True,
+            )
         shutil.rmtree(folder / source)
 
 

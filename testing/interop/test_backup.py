@@ -102,7 +102,9 @@ def test_a_backup_under_load_and_faults_restores_three_positions_exactly(tmp_pat
 
     for at, expected, held in moments:
         new = Cluster.alone(tmp_path / str(at))
-        restored = meridian("restore", "--from", backup, "--at", at, "--dir", new.dir)
+        restored = meridian(
+            "restore", "--no-erasures", "--from", backup, "--at", at, "--dir", new.dir
+        )
         assert restored["restored_through"] == at
         with new:
             assert answers(new) == expected
@@ -119,7 +121,7 @@ def test_a_backup_fills_an_empty_cluster_of_three_regions_and_two_stripes(
 ) -> None:
     old, backup = backed_up
     with Cluster.demo(tmp_path / "new", "--empty") as new:
-        new.run("restore", "--from", backup)
+        new.run("restore", "--no-erasures", "--from", backup)
         assert answers(new) == answers(old)
         # A node that loses its disk is refilled by the others, with no backup to read.
         backup.rename(tmp_path / "gone")
@@ -130,7 +132,7 @@ def test_a_backup_fills_an_empty_cluster_of_three_regions_and_two_stripes(
         new.run("backup", "--to", tmp_path / "second")
         expected = answers(new, latest=True)
     with Cluster.demo(tmp_path / "third", "--empty") as third:
-        third.run("restore", "--from", tmp_path / "second")
+        third.run("restore", "--no-erasures", "--from", tmp_path / "second")
         assert answers(third) == expected
 
 
@@ -144,7 +146,7 @@ def test_a_restore_indexes_the_attributes_of_the_new_cluster_and_not_the_old(
     assert "entities" in call(old, "search", where={"status": "late"})
     old.run("backup", "--to", backup)
     with Cluster.alone(tmp_path / "new", attributes="--indexed dock") as new:
-        new.run("restore", "--from", backup)
+        new.run("restore", "--no-erasures", "--from", backup)
         assert answers(new) == answers(old)
         assert call(new, "search", where={"dock": "north"})["entities"] == [KEYS[0], KEYS[2]]
         assert call(new, "search", where={"status": "late"})["error"]["code"] == "invalid"
@@ -162,7 +164,7 @@ def test_nothing_that_a_client_has_from_the_old_cluster_is_trusted(
         old.run("backup", "--to", backup)
         lost.append(call(old, "write", entity="slot/1", set={"n": 4}))
         time = call(old, "history", entity="slot/1")["changes"][0]["time"]
-        restored = new.run("restore", "--from", backup, "--at-time", time)
+        restored = new.run("restore", "--no-erasures", "--from", backup, "--at-time", time)
         assert restored["restored_through"] == kept["position"]
         for n in range(5):
             call(new, "write", entity="slot/2", set={"n": n})
@@ -193,7 +195,7 @@ def test_a_damaged_backup_is_refused_and_leaves_the_cluster_empty(
     victim = max(backup.rglob("*.parquet"))
     sound = victim.read_bytes()
     with Cluster.alone(tmp_path / "new") as new:
-        restore = "restore", "--from", backup, "--cluster", new.file
+        restore = "restore", "--no-erasures", "--from", backup, "--cluster", new.file
         for damage in lambda: victim.write_bytes(b"Q" + sound[1:]), victim.unlink:
             damage()
             assert victim.name in refusal("backup", "--check", backup)
@@ -204,7 +206,9 @@ def test_a_damaged_backup_is_refused_and_leaves_the_cluster_empty(
         assert answers(new) == answers(old)
         assert "not empty" in refusal(*restore, "--at", 1)
         assert "another cluster" in refusal("backup", "--to", backup, "--cluster", new.file)
-    assert "not empty" in refusal("restore", "--from", backup, "--cluster", old.file)
+    assert "not empty" in refusal(
+        "restore", "--no-erasures", "--from", backup, "--cluster", old.file
+    )
 
 
 def test_a_backup_on_s3_copies_only_what_it_lacks_after_a_kill(
@@ -236,7 +240,12 @@ def test_a_backup_on_s3_copies_only_what_it_lacks_after_a_kill(
         assert len(puts) == 5
         before, new = s3.list(own), Cluster.alone(tmp_path / "new")
         assert meridian("backup", "--check", url, env=env)["position"] == position
-        assert meridian("restore", "--from", url, "--dir", new.dir, env=env)["position"] > position
+        assert (
+            meridian("restore", "--no-erasures", "--from", url, "--dir", new.dir, env=env)[
+                "position"
+            ]
+            > position
+        )
         assert s3.list(own) == before
         with new:
             assert answers(new) == answers(old)
@@ -255,12 +264,12 @@ def test_a_restore_goes_on_after_its_node_dies_with_the_entry_logged_and_nothing
         env = s3.env | {"AWS_ENDPOINT": f"http://{proxy.address}"}
         url = f"s3://{s3.BUCKET}/{own}archive"
         with Cluster.alone(tmp_path / "new", "--archive", url, env=env) as new:
-            command = [BINARY, "restore", "--from", backup, "--cluster", new.file]
+            command = [BINARY, "restore", "--no-erasures", "--from", backup, "--cluster", new.file]
             with Process(command, tmp_path / "restore.log"):
                 new.child.wait(PATIENCE)
             proxy.meddle = lambda _, forward: forward()
             Process.start(new)
-            new.run("restore", "--from", backup)
+            new.run("restore", "--no-erasures", "--from", backup)
             assert answers(new) == answers(old)
             assert new.run("verify")["agree"]
 
@@ -270,7 +279,7 @@ def test_archives_from_before_the_first_release_are_restored(commit: str, tmp_pa
     with tarfile.open(ROOT / f"testing/interop/old_archives/{commit}.tar.xz") as packed:
         packed.extractall(tmp_path / "old")
     expected, new = json.loads((tmp_path / "old/answers.json").read_text()), Cluster.alone(tmp_path)
-    restore = "restore", "--from", tmp_path / "old", "--dir", new.dir, "--at"
+    restore = "restore", "--no-erasures", "--from", tmp_path / "old", "--dir", new.dir, "--at"
     assert "the backup ends at" in refusal(*restore, expected["position"] + 1)
     assert meridian(*restore, expected["position"])["restored_through"] == expected["position"]
     with new:
@@ -333,7 +342,7 @@ def test_a_backup_goes_on_from_another_copy_when_its_donor_fails(tmp_path: Path)
             assert "error" not in meridian("backup", "--cluster", file, "--to", tmp_path / "backup")
         assert cuts
         with Cluster.alone(tmp_path / "new") as new:
-            new.run("restore", "--from", tmp_path / "backup")
+            new.run("restore", "--no-erasures", "--from", tmp_path / "backup")
             assert answers(new) == answers(old)
 
 

@@ -99,7 +99,7 @@ def test_a_first_backup_that_outlasts_the_retention_restores(tmp_path):
         fill(old)
         with meddled(old, trim_before_the_second_shard, tmp_path) as file:
             assert "error" not in meridian("backup", "--cluster", file, "--to", backup)
-        through = new.run("restore", "--from", backup)["restored_through"]
+        through = new.run("restore", "--no-erasures", "--from", backup)["restored_through"]
         assert through >= later[0]
         restored, expected = (call(it, "read", entities=KEYS, at=through) for it in (new, old))
         assert restored["entities"] == expected["entities"]
@@ -162,7 +162,7 @@ def uncounted_archive(
         first.run("backup", "--to", tmp_path / "trimmed")
     with Cluster.alone(tmp_path / "old", env=env) as old:
         # The log has none of that history, so the new shards replay the trimmed archive.
-        old.run("restore", "--from", tmp_path / "trimmed")
+        old.run("restore", "--no-erasures", "--from", tmp_path / "trimmed")
         old.run("reshard", "--archive", str(shards))
         yield old
 
@@ -211,7 +211,7 @@ def test_two_restores_of_one_history_do_not_mix_their_chunks(tmp_path):
     with Cluster.alone(tmp_path / "old") as old, Cluster.alone(tmp_path / "new") as new:
         fill(old)
         old.run("backup", "--to", tmp_path / "backup")
-        words = "restore", "--from", tmp_path / "backup", "--cluster"
+        words = "restore", "--no-erasures", "--from", tmp_path / "backup", "--cluster"
         with meddled(new, overtake, tmp_path) as file:
             second = Process([BINARY, *words, file], tmp_path / "second.log")
             assert "another restore" in refusal(*words, file)
@@ -223,7 +223,7 @@ def test_a_restore_does_not_succeed_while_a_region_takes_the_log_for_empty(tmp_p
         fill(old)
         old.run("backup", "--to", tmp_path / "backup")
     with Cluster.demo(tmp_path / "new", "--empty") as new:
-        words = "restore", "--from", tmp_path / "backup", "--cluster", new.file
+        words = "restore", "--no-erasures", "--from", tmp_path / "backup", "--cluster", new.file
         with new.fault("cut", "west"):
             call(new, "read", entities=KEYS, latest=True, timeout_ms=60_000)
             assert "west has not heard" in refusal(*words)
@@ -243,7 +243,7 @@ def test_nor_while_one_gateway_does(tmp_path: Path) -> None:
             stack.enter_context(node)
         new.run("init", "--found")
         spare.kill()
-        words = "restore", "--from", tmp_path / "backup", "--cluster", new.file
+        words = "restore", "--no-erasures", "--from", tmp_path / "backup", "--cluster", new.file
         said = refusal(*words)
         assert "the gateway on spare" in said
         spare.start()

@@ -213,6 +213,17 @@ def test_new_roles_are_not_judged_by_the_configuration_before(tmp_path):
         assert "same cluster file" not in str(answer["findings"])
 
 
+def test_the_history_of_an_erased_entity_begins_with_its_erasure(tmp_path, page):
+    with Cluster.alone(tmp_path) as node, node.client() as client:
+        client.write(update("person/7").set(name="Ada"))
+        erased = client.erase("person/7")
+        visit(page, node.url())
+        look_up(page, "person/7", erased)
+        expect(page.locator("[data-view=archive] li")).to_contain_text(["erased"])
+        expect(page.locator("[data-view=archive] .pill")).to_have_text("agrees")
+        expect(page.locator("[data-view=archive]")).not_to_contain_text("Ada")
+
+
 def test_an_entity_is_shown_at_a_time_and_as_it_was_imported(busy, page):
     client, key = busy.client("west"), "shipment/2"
     settled(client, lambda: client.write(update(key).set(seen="in the console")))

@@ -246,7 +246,7 @@ def test_a_gap_fails_or_is_announced_and_a_restore_always_fails(
     client.write_if([], [remove(keys[0]), *(update(it).set(n=2) for it in keys[1:])])
     node.run("backup", "--to", tmp_path / "backup")
     restored = Cluster.alone(tmp_path / "restored")
-    meridian("restore", "--from", tmp_path / "backup", "--dir", restored.dir)
+    meridian("restore", "--no-erasures", "--from", tmp_path / "backup", "--dir", restored.dir)
     stack.enter_context(restored)
 
     for name, (settings, cursors) in connectors.items():

@@ -51,7 +51,14 @@ def test_undated_times_are_refused_after_any_number_of_restores(tmp_path: Path) 
         assert [position_at(old, time) for time in (after, undated)] == [second, None]
         new = restored(old, tmp_path / "1")
     for generation in "23":
-        words = "restore", "--from", new.dir.parent / "backup", "--dir", new.dir.parent / "past"
+        words = (
+            "restore",
+            "--no-erasures",
+            "--from",
+            new.dir.parent / "backup",
+            "--dir",
+            new.dir.parent / "past",
+        )
         assert f"from position {first} to {second}" in refusal(*words, "--at-time", undated)
         assert meridian(*words, "--at-time", before)["restored_through"] == first
         with new as old:
@@ -80,5 +87,5 @@ def test_a_restore_refuses_a_time_that_is_followed_by_a_future_one(tmp_path: Pat
         steps.write_bytes(bytes(3_600))
         write(old, 1)
         old.run("backup", "--to", backup)
-    words = "restore", "--from", backup, "--dir", tmp_path / "past", "--at-time"
+    words = "restore", "--no-erasures", "--from", backup, "--dir", tmp_path / "past", "--at-time"
     assert "has not come yet" in refusal(*words, now())

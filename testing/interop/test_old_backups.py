@@ -54,7 +54,7 @@ def test_an_old_backup_is_not_extended_and_restores_only_with_vouch(
         make_old(backup)
         write(old, 2)
         assert "use a new folder" in refusal(*words)
-    restore = "restore", "--from", backup, "--dir", tmp_path / "new"
+    restore = "restore", "--no-erasures", "--from", backup, "--dir", tmp_path / "new"
     assert "--vouch" in refusal("backup", "--check", backup)
     assert "--vouch" in refusal(*restore)
     assert meridian(*restore, "--vouch")["restored_through"] == last
@@ -92,7 +92,7 @@ def test_no_restore_goes_into_an_edition_that_would_run_a_resend_again(tmp_path:
         new.file.write_text(re.sub(r"edition = \d+", "edition = 1", new.file.read_text()))
         stack.enter_context(new.main)
         new.run("init", "--found")
-        restore = "restore", "--from", tmp_path / "backup", "--cluster"
+        restore = "restore", "--no-erasures", "--from", tmp_path / "backup", "--cluster"
         assert "upgrade finish" in refusal(*restore, pass_off_as_edition_1(new.file, stack))
         assert "error" not in meridian(*restore, new.file)
         assert call(new, "write", **request)["error"]["code"] == "too_old"

@@ -64,7 +64,9 @@ def test_a_backup_restores_with_its_histories(folder: Path) -> None:
         assert (
             not needs_vouch or "every file matches its checksum" in checked.stdout + checked.stderr
         )
-        done = site.run("restore", *["--vouch"] * needs_vouch, "--from", str(folder / "backup"))
+        done = site.run(
+            "restore", "--no-erasures", *["--vouch"] * needs_vouch, "--from", str(folder / "backup")
+        )
         assert done.returncode == 0, done.stderr
         bookmark = site.ask("read", entities=["-"], latest=True)["bookmark"]
         assert_covers({"entities": site.state(0, bookmark)[1]}, {"entities": old["state"]}, "it")

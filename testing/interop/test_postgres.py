@@ -429,7 +429,15 @@ def test_a_cluster_is_founded_and_restored_while_its_database_is_down(stack, tmp
     for node in new.main, *new.sql:
         stack.enter_context(node)
     new.run("init", "--found")
-    command = [BINARY, "restore", "--from", tmp_path / "backup", "--cluster", new.file]
+    command = [
+        BINARY,
+        "restore",
+        "--no-erasures",
+        "--from",
+        tmp_path / "backup",
+        "--cluster",
+        new.file,
+    ]
     restore = stack.enter_context(Process(command, tmp_path / "restore.log"))
     assert restore.child.wait(2 * PATIENCE) == 0
     assert restore.logged("not in every copy: kv/0 on sql-0")

@@ -21,10 +21,18 @@ def test_a_position_that_the_log_skipped_or_lost_is_not_restored(tmp_path):
     with Cluster.alone(tmp_path / "old") as old, Cluster.alone(tmp_path / "new") as new:
         first, lost = write(old, 1), write(old, 2)
         old.run("backup", "--to", tmp_path / "first")
-        new.run("restore", "--from", tmp_path / "first", "--at", str(first))
+        new.run("restore", "--no-erasures", "--from", tmp_path / "first", "--at", str(first))
         last = write(new.restart(), 3)
         new.run("backup", "--to", tmp_path / "second")
-    restore = "restore", "--from", tmp_path / "second", "--dir", tmp_path / "third", "--at"
+    restore = (
+        "restore",
+        "--no-erasures",
+        "--from",
+        tmp_path / "second",
+        "--dir",
+        tmp_path / "third",
+        "--at",
+    )
     assert f"goes from {first} to" in refusal(*restore, lost)
     assert f"to {last}:" in refusal(*restore, last - 2)
     for early in 0, 5, first - 1:
@@ -37,7 +45,7 @@ def test_a_restore_is_not_repeated_over_later_writes(tmp_path):
     with Cluster.alone(tmp_path / "old") as old, Cluster.alone(tmp_path / "new") as new:
         write(old, 1)
         old.run("backup", "--to", tmp_path / "backup")
-        restore = "restore", "--from", tmp_path / "backup", "--cluster", new.file
+        restore = "restore", "--no-erasures", "--from", tmp_path / "backup", "--cluster", new.file
         at = meridian(*restore)["position"]
         condition = {"entity": KEYS[0], "attribute": "n", "equals": 5}
         assert call(new, "transact", conditions=[condition], writes=[])["outcome"] == "declined"
@@ -50,10 +58,13 @@ def test_the_backup_of_an_empty_cluster_restores(tmp_path):
     with Cluster.alone(tmp_path / "old") as old:
         old.run("backup", "--to", tmp_path / "backup")
         assert meridian("backup", "--check", tmp_path / "backup")["position"] == 0
-        assert old.run("restore", "--from", tmp_path / "backup")["restored_through"] == 0
+        assert (
+            old.run("restore", "--no-erasures", "--from", tmp_path / "backup")["restored_through"]
+            == 0
+        )
         write(old, 1)
         assert "not empty" in refusal(
-            "restore", "--from", tmp_path / "backup", "--cluster", old.file
+            "restore", "--no-erasures", "--from", tmp_path / "backup", "--cluster", old.file
         )
 
 
@@ -61,7 +72,9 @@ def restored(old, folder, *words):
     """The next generation of a lone node, which has yet to be started."""
     new = Cluster.alone(folder)
     old.run("backup", "--to", folder / "backup")
-    answer = meridian("restore", "--from", folder / "backup", "--dir", new.dir, *words)
+    answer = meridian(
+        "restore", "--no-erasures", "--from", folder / "backup", "--dir", new.dir, *words
+    )
     assert "error" not in answer
     return new
 
@@ -91,12 +104,14 @@ def test_the_position_before_a_restores_entry_stays_skipped(tmp_path):
         new, entries = restored(old, tmp_path / "1"), []
     for generation in "234":
         with new as old:
-            entries.append(old.run("restore", "--from", old.dir.parent / "backup")["position"])
+            entries.append(
+                old.run("restore", "--no-erasures", "--from", old.dir.parent / "backup")["position"]
+            )
             for at in entries:
                 reads = [outcome(call(old, "read", entities=KEYS, at=it)) for it in (at - 1, at)]
                 assert reads == ["invalid", "ok"]
             new = restored(old, tmp_path / generation)
-    words = "restore", "--from", tmp_path / "4/backup", "--dir", tmp_path / "past"
+    words = "restore", "--no-erasures", "--from", tmp_path / "4/backup", "--dir", tmp_path / "past"
     assert f"to {entries[0]}:" in refusal(*words, "--at", entries[0] - 1)
 
 
@@ -145,7 +160,14 @@ def test_a_history_that_is_ahead_of_the_clocks_restores_and_its_times_never_fall
             seconds.truncate(365 * 86_400)
         write(old.restart(), 1)
         second = restored(old, tmp_path / "second")
-        words = "restore", "--from", tmp_path / "second/backup", "--dir", tmp_path / "now"
+        words = (
+            "restore",
+            "--no-erasures",
+            "--from",
+            tmp_path / "second/backup",
+            "--dir",
+            tmp_path / "now",
+        )
         assert "use --at" in refusal(*words, "--at-time", datetime.now(UTC).isoformat())
         lost = write(old, 2)
     with second:
@@ -163,7 +185,7 @@ def test_a_folder_that_was_started_without_the_backups_attributes_is_refused(tmp
         write(old, 1)
         old.run("backup", "--to", tmp_path / "backup")
     assert "other attributes" in refusal(
-        "restore", "--from", tmp_path / "backup", "--dir", bare.dir
+        "restore", "--no-erasures", "--from", tmp_path / "backup", "--dir", bare.dir
     )
 
 
@@ -173,7 +195,15 @@ def test_other_indexes_leave_the_transactional_list_alone(tmp_path):
         old.run("backup", "--to", tmp_path / "backup")
     for option, listed in [("ordered", '["holder", "slot", "truck"]'), ("transactional", '["n"]')]:
         folder = tmp_path / option
-        meridian("restore", "--from", tmp_path / "backup", "--dir", folder, f"--{option}=n")
+        meridian(
+            "restore",
+            "--no-erasures",
+            "--from",
+            tmp_path / "backup",
+            "--dir",
+            folder,
+            f"--{option}=n",
+        )
         assert f"transactional = {listed}" in (folder / "cluster.toml").read_text()
 
 
@@ -187,7 +217,15 @@ def test_a_restore_names_a_copy_that_does_not_take_the_backup(tmp_path):
         write(old, 1)
         old.run("backup", "--to", tmp_path / "backup")
         with meddled(new, hold, tmp_path) as file:
-            command = [BINARY, "restore", "--from", tmp_path / "backup", "--cluster", file]
+            command = [
+                BINARY,
+                "restore",
+                "--no-erasures",
+                "--from",
+                tmp_path / "backup",
+                "--cluster",
+                file,
+            ]
             restore = Process(command, tmp_path / "restore.log")
             with restore:
                 assert restore.child.wait(PATIENCE) == 0
@@ -205,7 +243,15 @@ def test_a_restore_names_the_copies_that_do_not_answer(tmp_path: Path) -> None:
             stack.enter_context(node)
         new.run("init", "--found")
         spare.kill()
-        words = BINARY, "restore", "--from", tmp_path / "backup", "--cluster", new.file
+        words = (
+            BINARY,
+            "restore",
+            "--no-erasures",
+            "--from",
+            tmp_path / "backup",
+            "--cluster",
+            new.file,
+        )
         command = [str(word) for word in words]
         done = subprocess.run(command, capture_output=True, text=True, timeout=PATIENCE)
     assert done.returncode == 0, done.stderr

@@ -49,7 +49,7 @@ def test_what_is_forgotten_gets_a_typed_answer_and_the_rest_is_exact(tmp_path: P
         assert sum(it.stat().st_size for it in node.dir.glob("archive-0/**/*.parquet")) < 100_000
 
     new = Cluster.alone(tmp_path / "new")
-    restore = "restore", "--from", tmp_path / "backup", "--dir", new.dir
+    restore = "restore", "--no-erasures", "--from", tmp_path / "backup", "--dir", new.dir
     assert "starts at" in refusal(*restore, "--at", first["position"])
     meridian(*restore)
     shutil.rmtree(tmp_path / "backup")

@@ -269,7 +269,7 @@ def test_an_import_does_not_begin_again_by_itself_after_a_restore(
         cluster.describe(["main"])
         cluster.main.start()
         cluster.run("init", "--found")
-        cluster.run("restore", "--from=backup")
+        cluster.run("restore", "--no-erasures", "--from=backup")
         assert "has been restored" in failure(cluster, *words)
         assert values(cluster, "") == {"a": {"status": "delivered"}}
         assert cluster.run(*words, "--restart")["rows"] == 1

@@ -64,6 +64,6 @@ def test_a_cluster_that_release_0_2_0_restored_runs_no_resend_again(tmp_path: Pa
         old.run("backup", "--to", tmp_path / "backup")
         with meddled(new, drop_the_former_log, tmp_path) as file:
             assert "error" not in meridian(
-                "restore", "--from", tmp_path / "backup", "--cluster", file
+                "restore", "--no-erasures", "--from", tmp_path / "backup", "--cluster", file
             )
         assert outcome(pay(new, 1)) == "too_old"

@@ -10,8 +10,8 @@ use meridian_client::model::api::{Ack, At, Reply, WriteResult};
 use meridian_client::model::query::{EntityState, KeyFilter, Search};
 use meridian_client::model::{AsOf, Field, Key, Selection, Value};
 use meridian_client::{
-    Attempt, Client, Config, Error, Event, PlainUpdate, PreparedRequest, Start, remove, update,
-    update_from, when,
+    Attempt, Client, Config, Error, Event, PlainUpdate, PreparedRequest, Start, erase, remove,
+    update, update_from, when,
 };
 use serde_json::{Value as Json, json};
 
@@ -89,6 +89,12 @@ async fn run(
             Json::Null
         }
         "marks" => marks(&client, text(&order["entity"])).await?,
+        "erase" => {
+            let position = client.erase(text(&order["entity"])).await?;
+            let changes = client.history(text(&order["entity"])).all().await?.into_iter();
+            let shown = changes.map(|it| (it.position, it.write.removed, it.write.is_erasure()));
+            json!([position, Vec::from_iter(shown)])
+        }
         "follow" => follow(&client, &order).await?,
         "snapshot" => snapshot(&client, &order).await?,
         "watch" => watch(&client, &order).await?,
@@ -238,6 +244,7 @@ async fn steps(client: Client, attempt: &mut Attempt, steps: Json) -> Result<Vec
             "copy" => attempt.write(update(key).copy(name, Field::new(third, fourth))),
             "set_from" => attempt.write(update_from(key, name).set(third, operand(&step[4]))),
             "remove" => attempt.write(remove(key)),
+            "erase" => attempt.write(erase(key)),
             "require_at_most" => attempt.require(when(key, name).at_most(operand(&step[3]))),
             other => panic!("there is no step {other}"),
         }

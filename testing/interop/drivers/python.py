@@ -7,7 +7,7 @@ from datetime import datetime
 from typing import Any
 
 import meridian
-from meridian import Attempt, Client, Entry, remove, update, update_from, when
+from meridian import Attempt, Client, Entry, erase, remove, update, update_from, when
 from meridian._types import Json, decode, encode
 
 
@@ -61,6 +61,8 @@ def run_steps(client: Client, attempt: Attempt, steps: list[list[Any]]) -> list[
                 attempt.write(update_from(key, pointer).set({name: decode(value)}))
             case "remove", key:
                 attempt.write(remove(key))
+            case "erase", key:
+                attempt.write(erase(key))
             case "require_at_most", key, name, bound:
                 attempt.require(when(key, name).at_most(bound))
     return seen
@@ -171,6 +173,10 @@ def run(client: Client, order: Json, unknown: Any) -> Any:
             return client.join_bookmark(order["bookmark"])
         case "marks":
             return marks(client, order["entity"])
+        case "erase":
+            position = client.erase(order["entity"])
+            changes = next(client.history(order["entity"])).items
+            return [position, [[it.position, it.removed, it.erased] for it in changes]]
         case "follow":
             return follow(client, order)
         case "snapshot":

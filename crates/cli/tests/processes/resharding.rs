@@ -112,7 +112,7 @@ async fn a_restored_history_outlives_the_shards_that_it_was_restored_into() {
     let (dir, (_first, gateway)) = (root.path(), start("first"));
     gateway.ok("write", write(1)).await;
     complete(dir, "backup --to backup --cluster first/cluster.toml").await;
-    complete(dir, "restore --from backup --dir second").await;
+    complete(dir, "restore --no-erasures --from backup --dir second").await;
     let (_second, gateway) = start("second");
     gateway.ok("write", write(2)).await;
     let history = async || gateway.ok("history", json!({"entity": "a"})).await["changes"].take();

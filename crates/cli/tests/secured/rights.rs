@@ -45,6 +45,38 @@ impl SecuredCluster {
 }
 
 #[tokio::test]
+async fn erasing_is_a_right_of_its_own_which_also_shows_that_part_of_the_ledger() {
+    let (secured, writer) = populated().await;
+    let eraser = secured.token("desk --erase ours/");
+    let erase = |key: &str| json!({"entity": key, "erase": true});
+    let pointer =
+        json!({"from": {"entity": "_meridian/erased/ours/5", "attribute": "_meridian/entity"}});
+    let forbidden = [
+        (&writer, json!([erase("ours/5")])),
+        (&eraser, json!([erase("ours/5"), erase("theirs/1")])),
+        (&eraser, json!([{"entity": "ours/5", "remove": true}])),
+        (&eraser, json!([{"entity": "ours/5", "erase": true, "set": {"n": 1}}])),
+        (&eraser, json!([erase("ours/5"), {"entity": "ours/16", "set": {"n": 1}}])),
+    ];
+    for (token, writes) in forbidden {
+        assert_eq!(secured.transact(token, json!({"writes": writes})).await.0, 403, "{writes}");
+    }
+    assert_eq!(secured.value("ours/5", "status").await, "loaded");
+    secured.commit(&eraser, json!({"writes": [erase("ours/5")]})).await;
+    assert_eq!(secured.value("ours/5", "status").await, Value::Null);
+    let indirect = json!({"writes": [erase("ours/16"), {"entity": pointer, "set": {"n": 1}}]});
+    assert_eq!(secured.transact(&eraser, indirect).await.1["reason"], "wrong_type");
+
+    for token in [&writer, &eraser] {
+        for (prefix, code) in [("ours/", 200), ("theirs/", 403), ("", 403)] {
+            let scan = json!({"prefix": format!("_meridian/erased/{prefix}"), "latest": true});
+            assert_eq!(secured.post(token, "/v1/scan", &scan).await.0, code, "{prefix}");
+        }
+    }
+    assert_eq!(secured.post(&eraser, "/v1/read", &json!({"entities": ["ours/16"]})).await.0, 403);
+}
+
+#[tokio::test]
 async fn a_call_that_names_their_keys_anywhere_is_forbidden() {
     let (secured, ours) = populated().await;
     let calls = |key: &str| {

@@ -37,14 +37,15 @@ fn open(file: ClusterFile, log_date: Date, own_date: Date) -> TestGateway {
 }
 
 #[test]
-fn no_mark_is_logged_until_edition_3_is_written() {
+fn no_mark_or_erasure_is_logged_until_edition_3_is_written() {
     let file = ClusterFile { edition: Edition::SECOND, ..cluster(1, 1, 1) };
     let (mut gateway, mut cluster) =
         (open(file.clone(), minute(1), minute(1)), Cluster::new(file).unwrap());
     let mut transaction = set(1);
     transaction.writes[0].set_as_of = AsOf::number(1).ok();
     let run = Call::Writes { writes: vec![scan_at(1), scan_at(2)], ack: Ack::Global };
-    let calls = [scan_at(1).into_call(Ack::Global), transact(transaction), run];
+    let erasure = Transaction { writes: vec![WriteIntent::erasure("e", Erase::Now)], ..set(2) };
+    let calls = [scan_at(1).into_call(Ack::Global), transact(transaction), transact(erasure), run];
     let upgrade = [Change::RequireEdition(Edition::THIRD), Change::WriteEdition(Edition::THIRD)];
     for (code, change) in [Code::Invalid, Code::Unavailable].into_iter().zip(upgrade) {
         calls.iter().for_each(|call| gateway.call(call.clone()));
@@ -62,7 +63,7 @@ fn no_mark_is_logged_until_edition_3_is_written() {
         gateway.role.step(gateway.now, Input::Configured(cluster.clone().into()), &mut Vec::new());
     }
     calls.iter().for_each(|call| gateway.call(call.clone()));
-    assert_eq!((gateway.tick().proposals.len(), gateway.ended()), (1, vec![]));
+    assert_eq!((gateway.tick().proposals.len(), gateway.ended()), (2, vec![]));
 }
 
 #[test]

@@ -121,6 +121,8 @@ func (d *driver) run(it order) (any, error) {
 		return nil, nil
 	case "marks":
 		return d.marks(ctx, it.Entity), nil
+	case "erase":
+		return d.erase(ctx, it.Entity)
 	case "follow":
 		return d.follow(ctx, it)
 	case "snapshot":
@@ -199,6 +201,17 @@ func cells(values meridian.Values, marks meridian.Marks) any {
 	copied := meridian.Marks{}
 	maps.Copy(copied, marks)
 	return map[string]any{"values": maps.Clone(values), "marks": copied}
+}
+
+func (d *driver) erase(ctx context.Context, key string) ([]any, error) {
+	position, err := d.Erase(ctx, key)
+	var history [][]any
+	for page, err := range d.History(ctx, key, meridian.Paging{}) {
+		for _, change := range must(page, err).Items {
+			history = append(history, []any{change.Position, change.Removed, change.Erased})
+		}
+	}
+	return []any{position, history}, err
 }
 
 func (d *driver) marks(ctx context.Context, key string) []any {
@@ -313,6 +326,8 @@ func (d *driver) runSteps(ctx context.Context, tx *meridian.Tx, steps [][5]any) 
 			tx.Write(meridian.EntityFrom(key, name).Set(text(3), decode(step[4])))
 		case "remove":
 			tx.Write(meridian.Remove(key))
+		case "erase":
+			tx.Write(meridian.Erase(key))
 		case "require_at_most":
 			tx.Require(meridian.When(key, name).AtMost(decode(step[3])))
 		default:

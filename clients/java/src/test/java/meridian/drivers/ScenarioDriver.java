@@ -172,6 +172,13 @@ public final class ScenarioDriver {
                   .map(change -> ((Change.Written) change).write())
                   .map(write -> List.of(write.asOf(), write.setAsOf()))
                   .toList());
+      case "erase" ->
+          List.of(
+              db.erase(key),
+              db.history(key).stream()
+                  .map(change -> (Change.Written) change)
+                  .map(it -> List.of(it.position(), it.write().removed(), it.write().erased()))
+                  .toList());
       case "follow" -> follow(db, key, order);
       case "snapshot" -> snapshot(db, prefix);
       case "watch" -> watch(db, prefix, order.get("after").asLong(), order.get("through").asLong());
@@ -293,6 +300,7 @@ public final class ScenarioDriver {
       case "set_from" ->
           tx.write(set(Update.ofKeyIn(key, name), step.get(3).asText(), value(step.get(4))));
       case "remove" -> tx.write(Update.remove(key));
+      case "erase" -> tx.write(Update.erase(key));
       case "require_at_most" ->
           tx.require(Condition.when(key, name).isAtMost(step.get(3).numberValue()));
       default -> throw new IllegalArgumentException(step.toString());
