@@ -158,6 +158,7 @@ Triples are east / central / west, in ms. The least that physics allows a commit
 - [as-of](as-of.md): a plain write may yield to a newer one, and each store decides that by one rule.
 - [as-of-outside](as-of-outside.md): followers, exports and checkers, once a write can lose.
 - [erasure](erasure.md): an erasure is three ordinary writes, and a restore repeats those that it undoes.
+- [purge](purge.md): erased values go by building new stores and new log files, and every node must say that it has none left.
 - [postgres-tls](postgres-tls.md): TLS to PostgreSQL is the default, and OpenSSL judges the certificates.
 - [postgres-subscribers](postgres-subscribers.md): a logical subscriber checks its own rows.
 - [postgres-replica](postgres-replica.md): PostgreSQL as a store. *It superseded a follower of the stream.*

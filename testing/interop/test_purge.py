@@ -6,9 +6,10 @@ import re
 import secrets
 import shutil
 import subprocess
-from collections.abc import Iterator
+from collections.abc import Callable, Iterator
 from contextlib import ExitStack, suppress
 from pathlib import Path
+from typing import Any
 
 import httpx
 import pyarrow
@@ -17,6 +18,8 @@ from meridian import Client, update
 
 from harness import BINARY, Cluster, Process, eventually, repeating, settled
 from servers import S3, Proxy, Tables
+from test_backup import refusal
+from test_backup_faults import PULL, meddled
 from test_cold_storage import Lifecycle
 from test_postgres import Small
 
@@ -58,18 +61,19 @@ class Secret:
 
 
 class Site(Small):
-    """Three replicas. `a` keeps its archives on S3, and `sql` its key-value copies in PostgreSQL."""
+    """Three replicas. `a` keeps its archives on S3, and `sql` its copies in PostgreSQL."""
 
     def __init__(self, folder: Path, stack: ExitStack, on_s3: dict[str, str], url: str) -> None:
         self.dir, self.file, self.nodes = folder, folder / "cluster.toml", {}
         folder.mkdir()
         self.processes: dict[str, Process] = {}
-        for name, env, fields in [
+        nodes: list[tuple[str, dict[str, str] | None, dict[str, Any]]] = [
             ("a", on_s3, {"roles": REPLICAS + STORES}),
             ("b", None, {"roles": REPLICAS + STORES}),
             ("c", None, {"roles": [*REPLICAS, "index/0", "index/1"]}),
             ("sql", None, {"roles": ["kv/0", "kv/1"], "postgres": url}),
-        ]:
+        ]
+        for name, env, fields in nodes:
             self.env = env
             self.processes[name] = self.add(name, **fields)
         self.id, self.edition = random.getrandbits(48), 3
@@ -89,7 +93,7 @@ class Site(Small):
 
 
 def fails(cluster: Cluster, *arguments: object) -> str:
-    command = [BINARY, *map(str, arguments), "--cluster", cluster.file]
+    command = [str(it) for it in (BINARY, *arguments, "--cluster", cluster.file)]
     done = subprocess.run(command, capture_output=True, text=True, timeout=300)
     assert done.returncode == 1, done.stdout + done.stderr
     return done.stdout + done.stderr
@@ -112,6 +116,7 @@ def test_a_value_is_found_everywhere_before_a_purge_and_nowhere_after(
     on_s3 = s3.env | {"MERIDIAN_ARCHIVE": f"s3://{s3.BUCKET}/{own.rstrip('/')}"}
     site = Site(tmp_path / "site", stack, on_s3, tables.url)
     erased, kept, client = Secret(), Secret(), site.client_of_all()
+    log = tmp_path / "purge.log"
 
     def where(secret: Secret) -> set[str]:
         objects = {}
@@ -122,7 +127,7 @@ def test_a_value_is_found_everywhere_before_a_purge_and_nowhere_after(
 
     def purge() -> Process:
         command = [BINARY, "purge", "--through", "now", "--json", "--cluster", site.file]
-        return stack.enter_context(Process(command, tmp_path / "purge.log"))
+        return stack.enter_context(Process(command, log))
 
     # A plain write goes through the stripes' logs, and a transaction through the hubs'.
     before = client.write(update("person/7").set(name="Ada"))
@@ -147,6 +152,11 @@ def test_a_value_is_found_everywhere_before_a_purge_and_nowhere_after(
     shutil.copytree(site.dir / "b/kv-0", site.dir / "b/kv-0.damaged")
     shutil.copytree(site.dir / "b/stripe-0", site.dir / "b/stripe-0.lost")
     site.processes["sql"].start()
+    site.processes["a"].kill()
+    held = next(key for key in s3.list(own) if erased.is_in(s3.get(key))).split("/objects/")[0]
+    s3.put(next(key for key in s3.list(held + "/") if key.endswith(".postings")), b"damaged")
+    site.processes["a"].start()
+    site.processes["a"].until_logged("starts empty")
 
     def write() -> None:
         settled(client, lambda: client.write(update(f"crate/{random.randrange(99)}").set(n=1)))
@@ -156,7 +166,7 @@ def test_a_value_is_found_everywhere_before_a_purge_and_nowhere_after(
         for has_come_so_far, victims in [
             (lambda: site.has_begun("kv"), ["a", "sql"]),
             (lambda: site.has_begun("archive"), ["b"]),
-            (lambda: running.logged("verifying"), ["c"]),
+            (lambda: "verifying" in log.read_text(), ["c"]),
         ]:
             running = purge()
             eventually("the purge has gone on", has_come_so_far)
@@ -168,7 +178,10 @@ def test_a_value_is_found_everywhere_before_a_purge_and_nowhere_after(
         assert site.run("erasure", "status")["unpurged"] == 1
         shutil.rmtree(site.dir / "b/stripe-0.lost")
         running = purge()
-        running.until_logged("has old files")
+        eventually(
+            "it has come to the logs",
+            lambda: running.logged("has old files") or running.child.poll() is not None,
+        )
         site.processes["a"].restart()
         assert running.child.wait(300) == 0
 
@@ -190,8 +203,15 @@ def test_a_value_is_found_everywhere_before_a_purge_and_nowhere_after(
     check_old_read(client)
     restored = tmp_path / "restored"
     restored.mkdir()
-    restore = ["restore", "--from", tmp_path / "backup", "--no-erasures", "--dir", restored / "data"]
-    subprocess.run([BINARY, *restore], check=True)
+    restore = [
+        "restore",
+        "--from",
+        tmp_path / "backup",
+        "--no-erasures",
+        "--dir",
+        restored / "data",
+    ]
+    subprocess.run([BINARY, *map(str, restore)], check=True)
     with Cluster.alone(restored, attributes="") as node:
         check_old_read(node.client())
         assert node.run("erasure", "status", "--within", "1ms")["unpurged"] == 0
@@ -202,5 +222,65 @@ def post(cluster: Cluster, call: str, body: object) -> httpx.Response:
 
 
 def is_healthy(cluster: Cluster) -> bool:
-    command = [BINARY, "status", "--json", "--cluster", cluster.file]
+    command = [str(BINARY), "status", "--json", "--cluster", str(cluster.file)]
     return bool(json.loads(subprocess.run(command, capture_output=True).stdout).get("healthy"))
+
+
+def test_a_purge_waits_for_a_region_that_is_cut_off_whose_backlog_writes_the_entity_again(
+    tmp_path: Path,
+) -> None:
+    erased = Secret()
+    with Cluster.demo(tmp_path, "--empty") as demo:
+        east, west = demo.client("east"), demo.client("west")
+        settled(west, lambda: west.write(update("person/7").set(email=erased.value)))
+        demo.run("verify")
+        with demo.fault("cut", "west"):
+            settled(east, lambda: east.erase("person/7"))
+            west.write_regional(update("person/7").set(seen=1))
+            eventually("the cut is noticed", lambda: not is_healthy(demo))
+            assert "west is down or cut off" in fails(demo, "purge", "--through", "now")
+        eventually("it has rejoined", lambda: is_healthy(demo))
+        assert erased.files_in(demo.dir)
+        assert demo.run("purge", "--through", "now")["purged"] == 1
+        assert erased.files_in(demo.dir) == set()
+        assert demo.run("erasure", "status")["written_again"] == ["person/7"]
+        assert west.read(["person/7"], latest=True)["person/7"] == {"seen": 1}
+
+
+def test_a_cold_object_fails_a_purge_until_it_is_restored(
+    s3: S3, own: str, tmp_path: Path, stack: ExitStack
+) -> None:
+    def keys() -> set[str]:
+        return {key for key in s3.list(own) if erased.is_in(s3.get(key))}
+
+    erased, lifecycle, url = Secret(), Lifecycle(), f"s3://{s3.BUCKET}/{own.rstrip('/')}"
+    env = s3.env | {
+        "AWS_ENDPOINT": f"http://{stack.enter_context(Proxy(s3.url, lifecycle)).address}"
+    }
+    node = stack.enter_context(Cluster.alone(tmp_path, "--archive", url, env=env))
+    node.client().write(update("person/7").set(email=erased.value))
+    node.run("backup", "--to", tmp_path / "makes-a-save")
+    node.client().erase("person/7")
+    lifecycle.cold = min(key for key in keys() if key.endswith(".parquet"))
+    assert lifecycle.cold.split("/")[-1] in fails(node, "purge", "--through", "now")
+    assert node.run("erasure", "status")["unpurged"] == 1
+    lifecycle.cold = None
+    assert node.run("purge", "--through", "now")["purged"] == 1
+    node.kill()
+    assert keys() == set() and erased.files_in(node.dir) == set()
+
+
+def test_a_backup_that_spans_the_switch_to_a_purged_archive_fails(tmp_path: Path) -> None:
+    def purge_after_the_first_pull(request: Any, forward: Callable[[], object]) -> object:
+        answer = forward()
+        if request.path == PULL and not purges:
+            purges.append(node.run("purge", "--through", "now"))
+        return answer
+
+    purges: list[object] = []
+    with Cluster.alone(tmp_path) as node:
+        node.client().write(update("person/7").set(name="Ada"))
+        node.client().erase("person/7")
+        with meddled(node, purge_after_the_first_pull, tmp_path) as file:
+            said = refusal("backup", "--cluster", file, "--to", tmp_path / "backup")
+    assert purges and "purged meanwhile" in said

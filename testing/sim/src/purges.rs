@@ -55,7 +55,7 @@ pub(crate) fn draw(rng: &mut SimRng) -> SimPlan {
     let writers =
         [Action::WriteSecret, Action::WriteSecret, Action::ReadThenCommit, Action::Resend];
     plan.actions.extend(readers.into_iter().chain(writers).chain([Action::Erase]));
-    plan.with_scenario(Scenario::Purges)
+    plan.with_scenario(Scenario::Purges { saves_seldom: rng.chance(0.4) })
 }
 
 pub(crate) async fn run(sim: &Sim) -> Vec<TaskHandle> {
@@ -96,12 +96,14 @@ async fn purge(sim: &Sim, through: Position) {
         sim.world().coverage.note(path);
     }
     sim.world().narrate(format_args!("the operator purges through {through}"));
+    let erased = sim.world().oracle.erased_secrets(through);
     while sim.world().cluster().sets_purged_through() < through {
         let mut plan = Placement::new(&sim.world().cluster(), [], []);
         if sim.world().are_all_up() && plan.purge(through).is_ok() && !plan.changes.is_empty() {
             changes::propose(sim, plan, &mut sim.rng());
         }
         sim.sleep(POLL).await;
+        sim.world().check_new_copies(through, &erased);
         sim.world().check_order_of_hits();
     }
     sim.until(are_all_refilled).await;

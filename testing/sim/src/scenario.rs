@@ -41,7 +41,7 @@ pub(crate) async fn run(sim: &Sim) {
         Scenario::Flood(flood) => return flood::run(sim, flood).await,
         Scenario::Disaster { faults } => disaster::run(sim, &faults).await,
         Scenario::Reshards => crate::reshards::run(sim).await,
-        Scenario::Purges => crate::purges::run(sim).await,
+        Scenario::Purges { .. } => crate::purges::run(sim).await,
         Scenario::Changes => changes::run(sim).await,
         Scenario::Retention { faults } => retention::run(sim, &faults).await,
         Scenario::Erosion => disaster::erosion(sim).await,

@@ -341,12 +341,12 @@ fn a_base_without_its_markers() {
 
 #[test]
 fn a_donor_that_is_short_of_the_purge() {
-    assert_caught_from(PURGES, Bug::DonateShortOfPurge, "erased values are left");
+    assert_caught_from(PURGES, Bug::DonateShortOfPurge, "was given an erased value");
 }
 
 #[test]
 fn a_purged_set_that_follows_the_log_from_its_start() {
-    assert_caught_from(PURGES, Bug::FollowIntoPurgedSet, "erased values are left");
+    assert_caught_from(PURGES, Bug::FollowIntoPurgedSet, "was given an erased value");
 }
 
 #[test]

@@ -110,8 +110,8 @@ class Change:
         removed, origin = json.get("remove", False), entry.get("origin")
         time, forgotten = parse_time(entry), entry.get("forgotten", False)
         given, cells = (json.get("as_of"), json.get("set_as_of")), json.get("values")
-        state = (None, None) if cells is None else (_values_of(cells), _marks_of(cells))
-        position, rest = entry["position"], (*given, *state, json.get("erased", False))
+        state, marks = (None, None) if cells is None else (_values_of(cells), _marks_of(cells))
+        position, rest = entry["position"], (*given, state, marks, json.get("erased", False))
         return cls(entity, position, values, removed, time, origin, forgotten, *rest)
 
 

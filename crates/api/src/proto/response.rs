@@ -172,7 +172,7 @@ fn write_response(response: &CallResponse, out: &mut ProtoWriter<'_>) {
         Reply::Import { position } => out.put(1, position),
         Reply::Stamp => out,
     };
-    out.put(REDACTED, &response.redacted);
+    out.put(REDACTED, &response.redacted.then_some(true));
     out.put(STAMP_FIELD, &response.stamp).put(BOOKMARK, &response.bookmark);
 }
 

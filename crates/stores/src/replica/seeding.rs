@@ -60,8 +60,10 @@ impl StoreReplica {
                 let is_sound = self.recipient.is_none() && self.is_confirmed();
                 let fit = is_sound && !self.must_be_seeded() && self.applied.fold >= at_least;
                 // An archive gives only what it has saved.
+                let is_short =
+                    self.saved.position < purged_through && !Bug::DonateShortOfPurge.is_planted();
                 let is_unsaved =
-                    self.saved.fold < at_least || self.saved.position < after.max(purged_through);
+                    self.saved.fold < at_least || self.saved.position < after || is_short;
                 if fit && chunk == 0 && self.kind == StoreKind::Archive && is_unsaved {
                     self.want_saved(self.applied.fold);
                 }

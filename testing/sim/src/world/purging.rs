@@ -5,7 +5,7 @@ use meridian_model::{Peer, Position, StoreKind};
 use meridian_protocol::LogCut;
 
 use super::{Backup, SimProcess, SimRole, World};
-use crate::purges::secrets_in;
+use crate::purges::{Secrets, secrets_in};
 
 impl World {
     /// Returns whether the replica's disk has been purged for this cut.
@@ -31,14 +31,19 @@ impl World {
     /// with one of them.
     pub(crate) fn places_of_erased_secrets(&self, through: Position) -> Vec<(Peer, String)> {
         let erased = self.oracle.erased_secrets(through);
-        let found =
-            self.present_folders().filter_map(|SimProcess { peer, tapes, rows, .. }| {
-                let contents = tapes.image().contents().into_iter().chain(rows.contents());
-                let secret =
-                    contents.flat_map(|it| secrets_in(&it)).find(|it| erased.contains(it))?;
-                Some((*peer, String::from_utf8_lossy(&secret).into()))
-            });
-        found.collect()
+        self.present_folders().filter_map(|it| find_any(it, &erased)).collect()
+    }
+
+    /// A copy may overwrite a secret before the purge ends, but a real disk would keep pieces of it.
+    pub(crate) fn check_new_copies(&self, through: Position, erased: &Secrets) {
+        let is_new = |SimProcess { peer, cluster, .. }: &&SimProcess| {
+            cluster.is_being_built(*peer) && cluster.purge_of(*peer) >= through
+        };
+        let found = self.present_folders().filter(is_new).find_map(|it| find_any(it, erased));
+        assert_eq!(
+            found, None,
+            "a copy that is purged through {through} was given an erased value"
+        );
     }
 
     /// Of every copy of an index, whether or not its set serves.
@@ -62,4 +67,13 @@ impl World {
             }
         }
     }
+}
+
+fn find_any(
+    SimProcess { peer, tapes, rows, .. }: &SimProcess,
+    wanted: &Secrets,
+) -> Option<(Peer, String)> {
+    let contents = tapes.image().contents().into_iter().chain(rows.contents());
+    let secret = contents.flat_map(|it| secrets_in(&it)).find(|it| wanted.contains(it))?;
+    Some((*peer, String::from_utf8_lossy(&secret).into()))
 }

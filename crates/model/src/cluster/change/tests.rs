@@ -159,6 +159,74 @@ fn a_new_index_cannot_change_which_attributes_are_transactional() {
     assert!(with_spares().may_build(StoreKind::Index, 1, &attributes).is_err());
 }
 
+fn build_purged(cluster: &Cluster, kind: StoreKind, through: u64) -> Change {
+    let count = cluster.serving(kind).count.into();
+    let Change::Build(plan) = build(cluster, kind, count) else { unreachable!() };
+    Change::BuildPurged(plan, Position(through))
+}
+
+/// Every region passes the set that is being built, or else the one that is retiring.
+fn pass_everywhere(cluster: &mut Cluster, kind: StoreKind) {
+    let set = cluster.changing_sets().find(|set| set.kind == kind).unwrap();
+    let role = set.roles().next().unwrap();
+    (0..3).for_each(|region| cluster.apply(&Change::Pass(role, Region(region))).unwrap());
+}
+
+#[test]
+fn the_archive_is_purged_last_and_a_purge_ends_only_once_every_old_set_has_gone() {
+    let (mut cluster, end) = (with_spares(), Change::EndPurge(Position(9)));
+    let archive = build_purged(&cluster, StoreKind::Archive, 9);
+    for kind in [StoreKind::Kv, StoreKind::Index, StoreKind::Stream, StoreKind::Archive] {
+        cluster.apply(&build_purged(&cluster, kind, 9)).unwrap();
+        for _stage in ["building", "retiring"] {
+            assert!(cluster.apply(&archive).is_err() && cluster.apply(&end).is_err());
+            pass_everywhere(&mut cluster, kind);
+        }
+    }
+    assert!(cluster.apply(&Change::EndPurge(Position(10))).is_err());
+    cluster.apply(&end).unwrap();
+    assert_eq!(Cluster::decode(&cluster.encode()).unwrap().purged_through(), Position(9));
+}
+
+#[test]
+fn a_reshard_and_a_purge_exclude_each_other_and_later_sets_stay_purged() {
+    let (mut cluster, kind) = (with_spares(), StoreKind::Index);
+    cluster.apply(&build(&cluster, kind, 2)).unwrap();
+    assert!(cluster.apply(&build_purged(&cluster, kind, 9)).is_err());
+    cluster.apply(&Change::AbandonSet(kind)).unwrap();
+    cluster.apply(&build_purged(&cluster, kind, 9)).unwrap();
+    assert!(cluster.apply(&build(&cluster, kind, 2)).is_err());
+    (0..2).for_each(|_| pass_everywhere(&mut cluster, kind));
+    assert!(cluster.apply(&build_purged(&cluster, kind, 8)).is_err());
+    cluster.apply(&build(&cluster, kind, 2)).unwrap();
+    assert_eq!(cluster.building(kind).unwrap().purged_through, Position(9));
+}
+
+#[test]
+fn a_purge_needs_the_third_edition() {
+    let file = ClusterFile::compact(ClusterId(1), &["east", "west", "north"], 3, 1);
+    let mut old = Cluster::new(ClusterFile { edition: Edition(2), ..file }).unwrap();
+    let refusal = old.apply(&build_purged(&old, StoreKind::Kv, 9)).unwrap_err();
+    assert!(refusal.to_string().contains("upgrade finish"));
+}
+
+#[test]
+fn a_copy_in_postgres_passes_to_the_purged_set_as_that_takes_over() {
+    let (mut cluster, kind) = (with_spares(), StoreKind::Kv);
+    let Change::Admit(mut node) = admit("sql", "east", None) else { unreachable!() };
+    node.postgres = Some("postgres://db/meridian".into());
+    let sql = cluster.nodes().len();
+    cluster.apply(&Change::Admit(node)).unwrap();
+    cluster.apply(&Change::AddSqlCopy(Shard(0), sql)).unwrap();
+    let hosted = |cluster: &Cluster| Vec::from_iter(cluster.hosted_by(sql).map(RoleName::from));
+    assert!(cluster.apply(&build(&cluster, kind, 2)).is_err());
+    cluster.apply(&build_purged(&cluster, kind, 9)).unwrap();
+    assert_eq!(hosted(&cluster), [RoleName::Store(kind, Shard(0))]);
+    pass_everywhere(&mut cluster, kind);
+    assert_eq!(hosted(&cluster), [RoleName::Store(kind, Shard(1))]);
+    cluster.check().unwrap();
+}
+
 proptest! {
     #[test]
     fn no_changes_leave_a_shard_fewer_serving_copies_or_a_group_two_replicas_short(

@@ -1,5 +1,6 @@
 mod compaction;
 mod crashes;
+mod purges;
 mod runs;
 
 use std::cell::{Cell, RefCell};

@@ -9,7 +9,11 @@ use rand::{RngExt, SeedableRng};
 use rand_pcg::Pcg64Mcg;
 
 use super::*;
-use crate::{AnswerResult, Medium, MemoryDisk, Replay, Store, Tuning, common};
+use crate::{
+    AnswerResult, Medium, MemoryDisk, Replay, ReplayTarget, Store, StoreSpec, Tuning, common,
+};
+
+mod purges;
 
 const ENTITIES: u64 = 60;
 /// Each fold takes a second, and has this many entries.
@@ -33,6 +37,7 @@ fn date(fold: u64) -> Date {
 struct Twins {
     rng: Pcg64Mcg,
     has_marks: bool,
+    has_erasures: bool,
     disk: MemoryDisk,
     trimmed: Arc<dyn Store>,
     whole: Arc<dyn Store>,
@@ -47,7 +52,8 @@ impl Twins {
             (0..ENTITIES).step_by(3).map(|it| common::set(&key(it), "born", ValueRef::Integer(1)));
         let imported = BTreeMap::from_iter(imported.map(|write| (write.entity, write.changes)));
         [&trimmed, &whole].iter().for_each(|it| it.import(&imported, &0.into()).unwrap());
-        Self { rng: Pcg64Mcg::seed_from_u64(seed), has_marks: false, disk, trimmed, whole }
+        let rng = Pcg64Mcg::seed_from_u64(seed);
+        Self { rng, has_marks: false, has_erasures: false, disk, trimmed, whole }
     }
 
     /// Applies and saves one fold.
@@ -69,6 +75,9 @@ impl Twins {
                 let overrides = write.removed || rng.random_bool(0.1);
                 let precedence = if overrides { Precedence::Overrides } else { Precedence::Yields };
                 write.changes = write.changes.with_precedence(precedence(mark));
+            }
+            if self.has_erasures && rng.random_bool(0.03) {
+                write = Write::erasure(write.entity);
             }
             common::entry(after + nth, vec![write])
         };
@@ -269,13 +278,17 @@ fn replayed(kind: StoreKind, archive: &dyn Store) -> Arc<dyn Store> {
 
 /// Each donor in turn is replayed until it ends, or the store has reached the position beside it.
 fn replayed_from(kind: StoreKind, tuning: Tuning, donors: &[(&dyn Store, u64)]) -> Arc<dyn Store> {
-    let (spec, disk) = (common::spec(kind, tuning), MemoryDisk::default());
-    let store = crate::open(&spec, Medium::Memory(&disk)).unwrap();
+    replayed_into(common::spec(kind, tuning), donors)
+}
+
+fn replayed_into(spec: StoreSpec, donors: &[(&dyn Store, u64)]) -> Arc<dyn Store> {
+    let target = ReplayTarget { kind: spec.kind, purged_through: spec.purged_through };
+    let store = crate::open(&spec, Medium::Memory(&MemoryDisk::default())).unwrap();
     let mut replay =
-        Replay::new((kind.into(), spec.regions), &[Buckets::ALL], Arc::new(MemoryDisk::default()));
+        Replay::new((target, spec.regions), &[Buckets::ALL], Arc::new(MemoryDisk::default()));
     for (donor, until) in donors {
         let after = store.applied().position;
-        let mut chunks = donor.replay_after(after, Buckets::ALL, kind.into()).unwrap().unwrap();
+        let mut chunks = donor.replay_after(after, Buckets::ALL, target).unwrap().unwrap();
         while store.applied().position.0 < *until
             && !replay.take(&*store, &chunks.next_chunk().unwrap()).unwrap()
         {}
