@@ -190,8 +190,9 @@ def test_sql_loses_the_entity_and_has_its_record(
     cluster = Small(tmp_path, stack, tables.url).found().grow()
     meridian("write", "person/7", "name=Ada", "--cluster", cluster.file)
     tables.at(meridian("erase", "person/7", "--cluster", cluster.file)["position"])
-    [query] = examples("docs/guide/erasure.md", "sql")
-    assert [row[0] for row in tables.query(query)] == ["person/7"]
+    [query, *_] = examples("docs/guide/erasure.md", "sql")
+    date = meridian("erasure", "list", "--cluster", cluster.file)["erased_at"]
+    assert tables.query(query) == ("person/7", date)
     assert not tables.query("SELECT * FROM meridian.entities WHERE key = 'person/7'")
 
 
