@@ -43,9 +43,10 @@ An entity that is erased again has only its last date in the ledger. Erasing it 
 
 ## What it costs
 
-A cluster that never purges pays one test for each committed write, and one comparison for each answer.
+A cluster that never purges pays one test for each committed write, and one comparison for each answer. That was not measured.
 
-FIGURES
+A demo of nine nodes on eight cores, with 140,000 entities, was purged once under 20,000 attributes and 540 transactions a second. The build was a development one.
+The new stores took 22 s, and the logs a further 60 s, since a log is trimmed only once every store has saved. The benchmark's checker found no breach in 568,362 answers. No purge has been timed at full size.
 
 Each purge uses up as many shard numbers as there are shards, of 65,535 for each store. With 16 shards that allows a purge a day for eleven years.
 
@@ -55,3 +56,4 @@ The simulator writes values that no other write has, and searches every disk for
 Both first show that the search finds the value before the purge.
 
 With stores that saved twice a second, the simulator missed two planted bugs: every donor had saved through the purge, and every log had been trimmed. Two seeds in five now save seldom.
+It also missed them because a key-value copy had dropped the old value again by the end of the purge. So each new copy is also searched while it is built.
