@@ -5,6 +5,7 @@
 //! secrets that it was to remove.
 
 use std::collections::BTreeSet;
+use std::rc::Rc;
 use std::time::Duration;
 
 use meridian_model::cluster::Change;
@@ -18,7 +19,7 @@ use crate::plan::{Scenario, SimPlan};
 use crate::rng::SimRng;
 use crate::tasks::{Sim, TaskHandle};
 use crate::world::World;
-use crate::{changes, reshards};
+use crate::{changes, clients, reshards};
 
 /// As long as the clients of [`changes`] run.
 const LENGTH: Duration = Duration::from_secs(20);
@@ -61,12 +62,18 @@ pub(crate) fn draw(rng: &mut SimRng) -> SimPlan {
 pub(crate) async fn run(sim: &Sim) -> Vec<TaskHandle> {
     let (purges, losses) =
         (sim.spawn(purge_often(sim.clone())), sim.spawn(lose_shards(sim.clone())));
-    let tasks =
+    // The other clients have gone by the time that the archive is purged.
+    let (region, is_done) =
+        (sim.rng().pick(&Vec::from_iter(sim.plan.cluster.regions())), Rc::default());
+    let reader = clients::read_until(sim, region, Rc::clone(&is_done));
+    let mut tasks =
         if sim.rng().chance(0.5) { reshards::run(sim).await } else { changes::run(sim).await };
     sim.world().await_within("the purges to end", SETTLING);
     sim.join(&[purges, losses]).await;
     let last = sim.world().oracle.erasures().last().copied();
     purge(sim, last.unwrap_or_default()).await;
+    is_done.set(true);
+    tasks.push(reader);
     tasks
 }
 

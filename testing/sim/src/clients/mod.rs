@@ -12,7 +12,7 @@ mod runs;
 mod stamps;
 mod token;
 
-use std::cell::RefCell;
+use std::cell::{Cell, RefCell};
 use std::collections::{BTreeMap, BTreeSet};
 use std::rc::Rc;
 use std::time::Duration;
@@ -120,6 +120,23 @@ pub(crate) fn start(sim: &Sim, end: Duration) -> Vec<TaskHandle> {
         }
     }
     clients.into_iter().map(|client| sim.spawn(client.work_until(end))).collect()
+}
+
+/// Starts a client that only reads, at any position, until `is_done` and for a hundred calls more.
+pub(crate) fn read_until(sim: &Sim, region: Region, is_done: Rc<Cell<bool>>) -> TaskHandle {
+    let mut client = SimClient::new(sim, region, "historian");
+    sim.spawn(async move {
+        let mut left = 100;
+        while left > 0 {
+            let action = client.rng.pick(&[Action::Read, Action::Scan, Action::History]);
+            client.act(action).await;
+            if is_done.get() {
+                left -= 1;
+            } else {
+                client.pause(Duration::from_millis(400)).await;
+            }
+        }
+    })
 }
 
 /// Starts a client whose `regional` writes each carry the bookmark of the last, with no pause.
