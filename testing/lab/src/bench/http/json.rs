@@ -112,7 +112,7 @@ impl JsonCall {
             (None, Some(other)) => bail!("a transaction with no conditions was {other}"),
         };
         let stamp = answer.stamp.map(str::parse).transpose()?;
-        Ok(Ok(CallResponse { reply, bookmark: answer.bookmark.parse()?, stamp }))
+        Ok(Ok(CallResponse { reply, bookmark: answer.bookmark.parse()?, stamp, redacted: false }))
     }
 }
 
