@@ -238,11 +238,16 @@ impl SimClient {
         let place = self.rng.below(transaction.writes.len() + 1);
         transaction.writes.insert(place, erasure);
         // A later write through this pointer must not reach the ledger.
-        if self.rng.chance(0.2) {
-            let holder = WriteTarget::Key(data::entity(&mut self.rng));
-            transaction.writes.push(data::set(holder, "next", Some(ledger_key(&entity).into())));
-        }
+        let pointer = self.rng.chance(0.3).then(|| Field::new(data::entity(&mut self.rng), "next"));
+        transaction.writes.extend(pointer.iter().map(|it| {
+            let holder = WriteTarget::Key(it.entity.clone());
+            data::set(holder, &it.attribute, Some(ledger_key(&entity).into()))
+        }));
         self.transact(transaction).await;
+        if let Some(pointer) = pointer {
+            let writes = vec![data::set(WriteTarget::From(pointer), "status", Some("lost".into()))];
+            self.transact(Transaction { writes, ..Transaction::default() }).await;
+        }
     }
 
     /// Retries once on a rejection, from the position and the fresh values that it brought.
