@@ -129,7 +129,9 @@ def browser_page(**screen):
 
     expect.set_options(timeout=PATIENCE * 1_000)
     with sync_playwright() as playwright:
-        browser = playwright.chromium.launch(executable_path=chromium())
+        # A node may be given this port, which is the only one of theirs that Chromium calls unsafe.
+        flags = ["--explicitly-allowed-ports=10080"]
+        browser = playwright.chromium.launch(executable_path=chromium(), args=flags)
         page = browser.new_page(ignore_https_errors=True, **screen)
         page.set_default_timeout(PATIENCE * 1_000)
         page.on("pageerror", complaints.append)
