@@ -45,8 +45,16 @@ An entity that is erased again has only its last date in the ledger. Erasing it 
 
 A cluster that never purges pays one test for each committed write, and one comparison for each answer. That was not measured.
 
-A demo of nine nodes on eight cores, with 140,000 entities, was purged once under 20,000 attributes and 540 transactions a second. The build was a development one.
-The new stores took 22 s, and the logs a further 60 s, since a log is trimmed only once every store has saved. The benchmark's checker found no breach in 568,362 answers. No purge has been timed at full size.
+A demo of nine nodes on eight cores, with 140,000 entities, took 20,000 attributes and 540 transactions a second for 130 s. The build was a development one, and the machine was busy with other work.
+
+| run | the purge took | transactions' p99 in ms, east / central / west |
+|---|---|---|
+| no purge | | 71 / 69 / 112 |
+| a purge | 82 s | 181 / 159 / 208 |
+| a purge, with readers and subscribers | 112 s | 119 / 109 / 150 |
+
+The medians did not move. In the first purge the new stores took 22 s and the logs the rest, since a log is trimmed only once every store has saved. In the second no subscriber fell out, and the checker's only complaints were of the
+writes that were made beside the benchmark, to have something to purge. No purge has been timed at full size.
 
 Each purge uses up as many shard numbers as there are shards, of 65,535 for each store. With 16 shards that allows a purge a day for eleven years.
 
