@@ -5,7 +5,8 @@
 //! record.
 //!
 //! Whoever can wait [loads](ReadAhead::load) a record before reading it, so that the role's thread
-//! does not wait for the disk.
+//! does not wait for the disk. And the chunk after the one being read is loaded meanwhile, so a reader
+//! that cannot wait seldom has to.
 
 use std::cell::RefCell;
 use std::collections::VecDeque;
@@ -60,13 +61,10 @@ impl ReadAhead {
     }
 
     /// Whether the first of these synced records is in memory. If not, ask again at the next tick.
-    /// If so, the chunk after its own is loaded meanwhile, or a reader would stop at the end of each.
     pub(crate) fn load(&self, range: RangeInclusive<Index>) -> bool {
         let (first, last) = range.into_inner();
         if let Some(next) = self.end_of_chunk(first) {
-            if next <= last && self.end_of_chunk(next).is_none() {
-                self.start_load(next..=last, EARLY_LOADS);
-            }
+            self.load_early(next..=last);
             return true;
         }
         let is_own = |load: &TapeLoad| *load.range.start() == first;
@@ -74,6 +72,12 @@ impl ReadAhead {
         self.keep_finished(|load| !is_own(load));
         self.start_load(first..=last, LOADS);
         self.keep_finished(is_own)
+    }
+
+    fn load_early(&self, range: RangeInclusive<Index>) {
+        if !range.is_empty() && self.end_of_chunk(*range.start()).is_none() {
+            self.start_load(range, EARLY_LOADS);
+        }
     }
 
     /// If the record is in memory.
@@ -97,7 +101,12 @@ impl ReadAhead {
         range: RangeInclusive<Index>,
         look: impl FnOnce(&[TapeRecord]) -> T,
     ) -> T {
-        let first = *range.start();
+        let (first, last) = (*range.start(), *range.end());
+        if self.end_of_chunk(first).is_none() {
+            let is_own = |load: &TapeLoad| *load.range.start() == first;
+            self.keep_finished(|load| !is_own(load));
+            self.keep_finished(is_own);
+        }
         let at = self.chunks.borrow().iter().rposition(|chunk| chunk.holds(first));
         let found = at.and_then(|at| self.chunks.borrow_mut().remove(at));
         let chunk = found.unwrap_or_else(|| {
@@ -108,7 +117,9 @@ impl ReadAhead {
             chunk
         });
         let seen = look(&chunk.records[(first - chunk.first) as usize..]);
+        let next = (chunk.records.len() > 1).then(|| chunk.end());
         self.chunks.borrow_mut().push_back(chunk);
+        next.inspect(|next| self.load_early(*next..=last));
         seen
     }
 
@@ -226,6 +237,18 @@ mod tests {
             disk.finish_loads();
             // Once to see whether a message is due, and once to see when the next is.
             assert!((0..2).all(|_| reader.load(first..=Index(9))), "it waited for {first:?}");
+        }
+    }
+
+    #[test]
+    fn so_it_is_for_a_reader_that_cannot_wait() {
+        let (disk, reader) = hosted();
+        assert!(!reader.load(Index(1)..=Index(20)));
+        for first in (1..=20).map(Index) {
+            for load in std::mem::take(&mut *disk.0.lock().unwrap()) {
+                load.finish(vec![TapeRecord::default(); 4]);
+            }
+            reader.read(first..=Index(20), |_| ());
         }
     }
 
