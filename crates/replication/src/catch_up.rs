@@ -27,8 +27,8 @@ const TIMES_USUAL: f64 = 1.5;
 const LEAST_BYTES_PER_S: f64 = 1e6;
 /// The write rate is averaged over about this many records.
 const RECORDS: f64 = 100.0;
-/// Stores are filled only this far, since one that is full has a queue.
-const MOST_BUSY: f64 = 0.91;
+/// Stores are filled only this far, since one that is full has a queue. The credit adds up to 4% while theirs is short.
+const MOST_BUSY: f64 = 0.895;
 /// Credit is saved for no longer, or spending it would itself cause a queue.
 const BURST: Duration = Duration::from_millis(25);
 
