@@ -5,8 +5,10 @@
 //! ```
 //!
 //! With a queue of half the target or more, the cluster is doing all that it can, so the capacity follows what is
-//! served. With less, the capacity returns to the best that has been served, and then rises slowly past it.
+//! served. With less, the capacity returns to the best that has been served, and then rises slowly past it. Its
+//! first rise is quick, as in TCP's slow start, since a burst can begin far below the capacity.
 
+use std::ops::Range;
 use std::time::Duration;
 
 use meridian_model::durations;
@@ -25,13 +27,16 @@ const LONGEST_TARGET: f64 = 0.3;
 const LONGEST_QUEUE: f64 = 4.0;
 /// Both the cut for each target's worth of excess, and how far the capacity moves towards what is served in a round.
 const GAIN: f64 = 0.1;
-/// The most that the capacity grows in a round. Any faster, and calls with short timeouts fail in waves.
+/// The most that the capacity grows in a round, once it has been found. Any faster, and calls with short timeouts fail in waves.
 const LARGEST_STEP: f64 = 0.08;
 /// The capacity returns quickly to this part of the best that has been served, which meanwhile fades by the next.
 const SAFE_PART: f64 = 0.85;
 const FADE: f64 = 0.995;
-/// If this multiple of what is served is offered, a short queue that is growing is enough to begin shedding.
-const BURST: f64 = 1.5;
+/// In a burst, a short queue that is growing is enough to begin shedding. What arrives is then such a multiple of
+/// the usual. A stall only delays what arrives, and a load that begins from idle shows nothing of the capacity.
+const BURST: Range<f64> = 1.75..5.0;
+/// And this multiple of what is served is offered, so the burst is not being kept up with.
+const UNSERVED: f64 = 2.5;
 /// A queue that stands this long on under half of the best that has been served is not the callers' doing.
 const BLAMELESS_AFTER: Duration = Duration::from_secs(3);
 
@@ -54,6 +59,8 @@ pub(super) struct Allowance {
     unavoidable: Duration,
     /// How far the callers' timeouts put the target below the longest, in seconds.
     haste: f64,
+    /// What has passed the level, over the last second or two.
+    usual: f64,
 }
 
 #[derive(Default)]
@@ -63,6 +70,8 @@ struct Limit {
     served: f64,
     best_served: f64,
     step: f64,
+    /// How many times a queue has ended the capacity's rise. The first is that of the burst itself.
+    queues: u32,
     /// How long shedding has seemed not to help.
     in_vain: Duration,
 }
@@ -90,12 +99,17 @@ impl Allowance {
         let (target, standing) = (self.target(), self.standing.renew(queue));
         let in_targets = |it: Duration| it.saturating_sub(self.unavoidable).as_secs_f64() / target;
         let (queue, has_stood) = (in_targets(queue).min(LONGEST_QUEUE), in_targets(standing) > 0.5);
-        let is_growing = standing >= BUSY_FROM + self.unavoidable && queue > self.queue.max(0.25);
+        let is_growing = queue > self.queue.max(1.0 / 6.0);
+        // Offers are known from the second round of a queue on.
+        let is_burst =
+            BURST.contains(&(load.passed / self.usual)) && load.offered > UNSERVED * load.served;
+        self.usual += (load.passed - self.usual) / 12.0;
         self.queue = self.queue.midpoint(queue);
-        if (has_stood && queue > 1.0) || (is_growing && load.offered > BURST * load.served) {
+        if (has_stood && queue > 1.0) || (is_growing && is_burst) {
             self.limit.get_or_insert(Limit {
                 capacity: load.served,
                 served: load.served,
+                step: FIRST_STEP,
                 ..Limit::default()
             });
         }
@@ -123,13 +137,16 @@ impl Limit {
         self.best_served = self.served.max(self.best_served);
         if slack > 0.0 {
             self.best_served *= FADE;
-            self.step = (self.step * GROWTH).clamp(FIRST_STEP, LARGEST_STEP);
+            self.step = match self.queues {
+                1 => GROWTH - 1.0,
+                _ => (self.step * GROWTH).clamp(FIRST_STEP, LARGEST_STEP),
+            };
             let returned = self.capacity.midpoint(SAFE_PART * self.best_served);
             self.capacity =
                 self.served.max(returned).max(self.capacity * (1.0 + self.step * slack));
         } else {
             self.capacity += (served - self.capacity) * GAIN;
-            self.step = 0.0;
+            self.queues += u32::from(std::mem::take(&mut self.step) > 0.0);
         }
     }
 }
