@@ -13,7 +13,7 @@ pub struct SlowMachineReport {
     pub nodes: Vec<u32>,
     /// The receiver is a gateway on one of those, and the other gateways have room for its clients.
     pub may_send_clients_away: bool,
-    /// The receiver is a gateway that is nearly full, and the others have more room.
+    /// The receiver is a gateway that is busy, and the others have more room.
     pub is_crowded: bool,
 }
 

@@ -20,8 +20,9 @@ use crate::slow_machines::{SlowMachines, is_understood};
 /// Before each refusal, a connection is served for this long, and for this many calls.
 const SERVED_FOR: Duration = Duration::from_secs(2);
 const SERVED_CALLS: u32 = 10;
-/// A crowded gateway would take this long to send them all away. The hubs see the effect in a quarter of it.
-const SPREAD_OVER: Duration = Duration::from_secs(10);
+/// A crowded gateway would take this long to send them all away. The hubs see the effect over two seconds late,
+/// so if it were quicker, too many would go, and would crowd another.
+const SPREAD_OVER: Duration = Duration::from_secs(20);
 /// With fewer connections than this, to move one would only move the crowding.
 const FEWEST_TO_SPREAD: usize = 16;
 /// A gateway is not told when a connection closes. With more than this, it forgets them all.

@@ -29,8 +29,9 @@ const MACHINES_PER_OUTLIER: usize = 8;
 /// The other gateways may become this busy, in thousandths, by taking a slow one's clients.
 const BUSIEST: f64 = 900.0;
 /// A gateway is crowded if it is this busy, and the others are on average less so by this many thousandths.
-const CROWDED: f64 = 800.0;
-const CROWDED_MARGIN: f64 = 100.0;
+/// A real one's calls begin to wait well before its thread is full.
+const CROWDED: f64 = 600.0;
+const CROWDED_MARGIN: f64 = 150.0;
 /// A gateway that runs this many times as much as the others, plus these thousandths, is late because of its
 /// clients. They would do the same to any other.
 const OWN_LOAD_FACTOR: f64 = 1.5;
