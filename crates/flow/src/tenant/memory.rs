@@ -12,8 +12,10 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use meridian_model::{Instant, cost, limits};
+use meridian_model::{Instant, codec, cost, limits};
 
+/// What a call is charged on top of its size. It also covers an answer of up to this size.
+pub const CALL_BYTES: usize = 2 << 10;
 /// Under memory pressure, a client that has left an answer unread for this long is disconnected.
 const STALL: Duration = Duration::from_secs(3);
 /// Tenants' large charges leave one part in this many of the whole for small ones.
@@ -25,6 +27,13 @@ pub struct Tenant {
     pub id: u64,
     /// An administrator may use all of the memory, with any number of calls.
     pub is_admin: bool,
+}
+
+impl Tenant {
+    /// For a ledger that knows only the holder's name. Two names with one hash would share an account.
+    pub fn named(holder: &str) -> Self {
+        Self { id: codec::hash(holder.as_bytes()), is_admin: false }
+    }
 }
 
 /// Which limits a charge counts against.
@@ -139,6 +148,14 @@ impl<C: Clone> Ledger<C> {
         Ok(charge)
     }
 
+    /// Makes a `charge` for calls one of so many `bytes`, or else leaves it as it is.
+    pub fn resize(&mut self, charge: &mut Charge, bytes: usize) -> Result<(), Shortage> {
+        self.update(charge, |held, amount| held - amount, |_| ());
+        let resized = self.charge(charge.tenant, Purpose::Calls(charge.of_tenant.calls), bytes);
+        *charge = resized.inspect_err(|_| self.update(charge, |held, it| held + it, |_| ()))?;
+        Ok(())
+    }
+
     /// What to count in the gateway's `pool`, and in that of a tenant which has `held` so much.
     fn fit(
         &self,
@@ -250,6 +267,16 @@ mod tests {
         let large = ledger.charge(tenant(4), CALL, 2 << 20).expect("a modest tenant has room");
         charges.into_iter().flatten().chain([large]).for_each(|it| ledger.release(it));
         assert_eq!((ledger.whole.held, ledger.tenants.len()), (Amounts::default(), 0));
+    }
+
+    #[test]
+    fn a_charge_that_cannot_grow_keeps_what_it_has() {
+        let (mut ledger, mut charge) = (Ledger::new(SIZE), Charge::of_nothing(tenant(1)));
+        ledger.resize(&mut charge, 1 << 20).unwrap();
+        let others = fill(&mut ledger, tenant(1), CALL, 8 << 10);
+        assert!(ledger.resize(&mut charge, 2 << 20).is_err());
+        others.into_iter().for_each(|it| ledger.release(it));
+        assert_eq!(ledger.whole.held.bytes, 1 << 20);
     }
 
     #[test]

@@ -5,6 +5,6 @@ mod memory;
 mod rate;
 mod turns;
 
-pub use memory::{Charge, Ledger, Purpose, Shortage, Tenant};
+pub use memory::{CALL_BYTES, Charge, Ledger, Purpose, Shortage, Tenant};
 pub use rate::RateLimit;
 pub use turns::Turns;

@@ -7,6 +7,8 @@ use meridian_model::api::{At, Call, CallRequest, Code, Reply};
 use meridian_model::shedding::{self, Stage};
 use meridian_model::{Key, Outcome, Read, Selection, StoreKind, limits};
 
+use meridian_roles::gateway::CallerId;
+
 use super::*;
 use crate::clients::transact;
 use crate::flood::Flood;
@@ -339,6 +341,32 @@ fn a_flood_of_writes_keeps_no_bystander_waiting_on_a_fast_core() {
 #[test]
 fn nor_on_a_slow_one() {
     write_beside_a_flood_on_one_core(Duration::from_nanos(50));
+}
+
+/// One token sends a gateway 150 MB at once, which is more than its half of the memory for requests.
+#[test]
+fn a_token_that_fills_its_memory_for_requests_is_refused_and_another_is_not() {
+    tell(1, SimPlan::demo(), async |sim| {
+        let (errors, gateway) = (Rc::new(RefCell::new(Vec::new())), gateway(sim, EAST));
+        let send = |(serial, holder): (i64, &'static str)| {
+            let (caller, errors) = (sim.clone(), errors.clone());
+            let call = serial_write(shipment(serial), serial, Some(&[7; 500_000]), Ack::Global);
+            let request = CallRequest { call, bookmark: None, timeout: Duration::from_millis(300) };
+            let from = CallerId { holder: Some(holder.into()), ..CallerId::default() };
+            sim.spawn(async move {
+                let context = CallContext { from, ..CallContext::default() };
+                let error = caller.call(gateway, request, context).await.1.err();
+                let lacks_memory = error.is_some_and(|it| it.lacked_resource() == Some("memory"));
+                errors.borrow_mut().extend(lacks_memory.then_some(holder));
+            })
+        };
+        let mut calls = Vec::from_iter((1..).zip(["flood"; 300]).map(send));
+        sim.sleep(Duration::from_millis(20)).await;
+        calls.push(send((0, "modest")));
+        sim.join(&calls).await;
+        let refused = errors.take();
+        assert!(refused.len() > 30 && !refused.contains(&"modest"), "{refused:?}");
+    });
 }
 
 /// West is 2 s away, and [`Flood::HeavierWrites`] fill the window in half of that.

@@ -2,6 +2,7 @@
 
 use std::time::Duration;
 
+use meridian_flow::tenant::Charge;
 use meridian_model::api::Code;
 use meridian_model::{Index, Origin, Peer, codec};
 use meridian_protocol::disk::{DiskChange, SyncId, TapeId};
@@ -14,7 +15,7 @@ use meridian_stores::{JobClass, StoreJob};
 use super::clock::SimClock;
 use super::costly::CostlyStore;
 use super::process::{ProcessInput, SimRole, Volatile};
-use super::shedding::{account_of, admit, level_at};
+use super::shedding::{account_of, admit, charge_for, level_at};
 use super::{Pid, SimEvent, World};
 use crate::Detail;
 use crate::trace::headline;
@@ -153,8 +154,15 @@ impl World {
                         &request,
                         context,
                     );
-                    volatile.calls.insert(id.0, now + request.timeout);
-                    match admit(level_at(gateway, &account), &request.call, ticket, &mut self.rng) {
+                    let level = level_at(gateway, &account);
+                    let mut charge = Charge::default();
+                    let admitted =
+                        admit(level, &request.call, ticket, &mut self.rng).and_then(|()| {
+                            charge = charge_for(&mut volatile.requests, &from, &request.call)?;
+                            Ok(())
+                        });
+                    volatile.calls.insert(id.0, (now + request.timeout, charge));
+                    match admitted {
                         Ok(()) => {
                             gateway.count(|| account, ticket.stage, &request);
                             gateway.call(now, id, from, request);
@@ -337,8 +345,9 @@ impl World {
 
     fn finish_calls(&mut self, pid: Pid) {
         let (time, process) = (self.queue.now(), &mut self.processes[pid]);
-        let Some(Volatile { hosted: SimRole::Gateway(gateway), calls, shed, clock, .. }) =
-            &mut process.volatile
+        let Some(Volatile {
+            hosted: SimRole::Gateway(gateway), calls, requests, shed, clock, ..
+        }) = &mut process.volatile
         else {
             return;
         };
@@ -351,9 +360,12 @@ impl World {
                 .insert(me, (level_at(gateway, &meridian_flow::Account::Anonymous), time));
         }
         for (id, _) in &finished {
-            assert!(calls.remove(&id.0).is_some(), "{me} finished {id:?}, which it did not have");
+            let call = calls.remove(&id.0);
+            let (_, charge) =
+                call.unwrap_or_else(|| panic!("{me} finished {id:?}, which it did not have"));
+            requests.release(charge);
         }
-        let overdue = calls.iter().find(|(_, due)| clock.read(time) > **due + HEARTBEAT);
+        let overdue = calls.iter().find(|(_, (due, _))| clock.read(time) > *due + HEARTBEAT);
         assert_eq!(overdue.map(|(id, _)| CallId(*id)), None, "{me} holds a call past its timeout");
         for (id, answer) in finished {
             let line = format!("{me} {id:?} gets {answer:?}");

@@ -4,6 +4,7 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
+use meridian_flow::tenant::{Charge, Ledger};
 use meridian_model::api::CallRequest;
 use meridian_model::api::Error;
 use meridian_model::{Cluster, Date, Index, Instant, LogId, Peer, Region, Shard, StoreKind, codec};
@@ -95,8 +96,9 @@ pub(super) struct Volatile {
     pub(super) alarm: Option<Duration>,
     /// How much of each of its groups' tapes the oracle has been shown as committed.
     pub(super) shown: BTreeMap<TapeId, Index>,
-    /// A gateway's unfinished calls, each with the time that it runs out.
-    pub(super) calls: BTreeMap<u64, Instant>,
+    /// A gateway's unfinished calls, each with the time that it runs out, and the memory of its request.
+    pub(super) calls: BTreeMap<u64, (Instant, Charge)>,
+    pub(super) requests: Ledger<()>,
     /// The refusals of those that have been shed in this turn.
     pub(super) shed: Vec<(CallId, Error)>,
 }
@@ -151,6 +153,7 @@ impl SimProcess {
             alarm: None,
             shown: BTreeMap::new(),
             calls: BTreeMap::new(),
+            requests: Ledger::new(super::shedding::REQUESTS_BYTES),
             shed: Vec::new(),
         });
         Ok(())

@@ -1,17 +1,17 @@
 //! Decides which calls may run, and holds what each has taken in one [`Permit`].
 //!
 //! A call gets its permit as it arrives. Its host has charged for its request, so the permit has only
-//! the [memory](memory) of what it fetches or makes. Before it fetches or sends anything, it adds a [claim](claims) on all else that it needs, and waits in the
+//! the [memory](Ledger) of what it fetches or makes. Before it fetches or sends anything, it adds a [claim](claims) on all else that it needs, and waits in the
 //! [`Scheduler`] if that cannot be met. So nothing that it has fetched grows stale in a queue. It
 //! gives the claim back while it waits for something slow, and whatever it still has when it ends.
 
 mod claims;
 mod core_usage;
 mod disk_pressure;
-mod memory;
 
 use std::time::Duration;
 
+use meridian_flow::tenant::{Charge, Ledger, Tenant};
 use meridian_flow::{
     Account, Caller, Claim, Class, Connection, Grant, Resource, Round, Scheduler, Shared, Shedder,
     Usage,
@@ -24,7 +24,6 @@ use meridian_protocol::{Demand, RegionMetadata};
 pub(crate) use self::claims::{ChangeWork, read_claim};
 use self::core_usage::CoreUsage;
 use self::disk_pressure::DiskPressureView;
-use self::memory::Ledger;
 use super::{CallNumber, CallerId};
 
 /// The default limit on the memory of calls in progress.
@@ -35,6 +34,7 @@ pub(crate) struct Permit {
     id: CallNumber,
     from: CallerId,
     bytes: usize,
+    charge: Charge,
     /// The most that its queries may cost without adding to those bytes.
     query_bytes: usize,
     standing: Standing,
@@ -55,7 +55,8 @@ enum Standing {
 impl Permit {
     /// The permit of a new call, whose request is of this size.
     pub(crate) fn new(id: CallNumber, from: CallerId, bytes: usize) -> Self {
-        Self { id, from, bytes: 0, query_bytes: bytes, standing: Standing::Unclaimed }
+        let charge = Charge::of_nothing(from.holder.as_deref().map(Tenant::named));
+        Self { id, from, bytes: 0, charge, query_bytes: bytes, standing: Standing::Unclaimed }
     }
 
     pub(crate) fn tenant(&self) -> Option<&Key> {
@@ -98,7 +99,7 @@ impl Permit {
 pub(crate) struct Admission {
     scheduler: Scheduler,
     shedder: Shedder,
-    memory: Ledger,
+    memory: Ledger<()>,
     cores: CoreUsage,
     disks: DiskPressureView,
     /// Some store's shard is out of disk space.
@@ -149,7 +150,9 @@ impl Admission {
     }
 
     pub(crate) fn leave(&mut self, permit: &mut Permit, was_served: bool) {
-        self.memory.give_back(permit.from.holder.as_ref(), std::mem::take(&mut permit.bytes));
+        if std::mem::take(&mut permit.bytes) > 0 {
+            self.memory.release(std::mem::take(&mut permit.charge));
+        }
         if was_served && let Standing::Admitted(claim) | Standing::MadeWay(claim) = &permit.standing
         {
             self.cores.on_served(claim);
@@ -159,7 +162,7 @@ impl Admission {
 
     /// Counts what a call has fetched and must now keep.
     pub(crate) fn charge(&mut self, permit: &mut Permit, more: usize) -> Result<(), Error> {
-        if !self.memory.take(permit.tenant(), permit.bytes, more) {
+        if self.memory.resize(&mut permit.charge, permit.bytes + more).is_err() {
             return Err(self.refuse_for(Resource::Memory));
         }
         permit.bytes += more;

@@ -13,6 +13,7 @@ use std::time::Duration;
 
 use axum::http::Extensions;
 use bytes::Bytes;
+use meridian_flow::tenant::CALL_BYTES;
 use meridian_model::api::{
     Ack, Call, CallRequest, CallResponse, CallerAddress, Code, Error, PlainWrite,
 };
@@ -24,7 +25,7 @@ use crate::front::auth::ConnectionAuth;
 use crate::front::auth::token::VerifiedToken;
 use crate::front::bridge::memory::{MemoryBudget, MemoryCharge, ResponseCharge, with_charge};
 use crate::front::bridge::multi_write::SplitWrites;
-use crate::front::bridge::responder::{CALL_BYTES, ChargedResult, Responder, ResponseTarget};
+use crate::front::bridge::responder::{ChargedResult, Responder, ResponseTarget};
 use crate::front::net::idle::IdleState;
 use crate::front::wire::errors::overloaded;
 use crate::front::wire::offload::Offload;

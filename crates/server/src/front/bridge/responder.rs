@@ -6,6 +6,7 @@ use std::sync::Arc;
 
 use meridian_api::has_effect;
 use meridian_flow::Account;
+use meridian_flow::tenant::CALL_BYTES;
 use meridian_model::Key;
 use meridian_model::api::{Call, CallResponse, Code, Error};
 use meridian_model::shedding::Stage;
@@ -18,9 +19,6 @@ use crate::front::net::idle::IdleState;
 use crate::front::wire::errors::CallResult;
 use crate::front::wire::session::table::mailbox::RowAddress;
 use crate::front::wire::session::{SessionAddress, outbox};
-
-/// What a call is charged on top of its size. It also covers an answer of up to this size.
-pub(crate) const CALL_BYTES: usize = 2 << 10;
 
 /// An answer, with the charge that must be held until it has been sent.
 pub(crate) type ChargedResult = Result<(CallResponse, Option<ResponseCharge>), Error>;
