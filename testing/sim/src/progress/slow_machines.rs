@@ -67,12 +67,12 @@ impl Clients {
         Self { sim: sim.clone(), load, is_on, waits: Rc::default(), refusals: Rc::default() }
     }
 
-    async fn run(self, connection: u64, mut gateway: usize) {
+    async fn run(self, connection: u64, mut gateways: Vec<Peer>) {
         let mut rng = self.sim.rng();
         while self.is_on.get() {
             self.sim.sleep(rng.micros(0..=40_000)).await;
             let (began, serial, kind) = (self.sim.now(), self.load.next(), connection as usize % 2);
-            let mut call = async |call| self.call(connection, &mut gateway, call).await;
+            let mut call = async |call| self.call(connection, &mut gateways, call).await;
             if kind == 0 {
                 call(serial_write(shipment(serial % 64), serial, None, Ack::Global)).await;
             } else {
@@ -87,18 +87,17 @@ impl Clients {
         }
     }
 
-    async fn call(&self, connection: u64, gateway: &mut usize, call: Call) -> Reply {
-        let gateways = self.sim.plan.cluster.gateways(EAST);
+    async fn call(&self, connection: u64, gateways: &mut [Peer], call: Call) -> Reply {
         loop {
             let request = CallRequest { call: call.clone(), bookmark: None, timeout: TIMEOUT };
             let from =
                 CallerId { connection: Some(connection), is_library: true, ..CallerId::default() };
             let context = CallContext { from, ..CallContext::default() };
-            match self.sim.call(gateways[*gateway % gateways.len()], request, context).await.1 {
+            match self.sim.call(gateways[0], request, context).await.1 {
                 Ok(response) => return response.reply,
                 Err(error) => assert_eq!(error.code, Code::Unavailable, "{error}"),
             }
-            *gateway += 1;
+            gateways.rotate_left(1);
             self.refusals.set(self.refusals.get() + 1);
         }
     }
@@ -112,6 +111,14 @@ impl Clients {
             waits[waits.len() * 99 / 100]
         })
     }
+}
+
+/// East's gateways, beginning with this one.
+fn gateways_from(sim: &Sim, first: usize) -> Vec<Peer> {
+    let mut gateways = sim.plan.cluster.gateways(EAST);
+    let first = first % gateways.len();
+    gateways.rotate_left(first);
+    gateways
 }
 
 fn gateway_statuses(sim: &Sim) -> Vec<GatewayStatus> {
@@ -136,7 +143,7 @@ struct Outcome {
 /// Has one of east's nodes stall under load. It must be named, and forgiven once it has recovered.
 async fn slow_down(sim: &Sim, node: NodeIndex, (stopped, running): Stalls) -> Outcome {
     let clients = Clients::new(sim);
-    let start = |nth| sim.spawn(clients.clone().run(nth, nth as usize / 2));
+    let start = |nth| sim.spawn(clients.clone().run(nth, gateways_from(sim, nth as usize / 2)));
     let tasks = Vec::from_iter((0..CLIENTS).map(start));
     let usual = clients.p99s().await;
 
@@ -198,7 +205,12 @@ async fn crowd(sim: &Sim, at_each: [usize; 3]) -> ([[Duration; 2]; 2], [u64; 2])
     }
     let clients = Clients::new(sim);
     let firsts = (0..).zip(at_each).flat_map(|(gateway, count)| vec![gateway; count]);
-    let start = |(nth, gateway)| sim.spawn(clients.clone().run(nth, gateway));
+    let start = |(nth, first): (u64, usize)| {
+        // As in the libraries, clients differ in their order of the other gateways.
+        let mut gateways = gateways_from(sim, first);
+        gateways[1..].rotate_left(nth as usize / 2 % 2);
+        sim.spawn(clients.clone().run(nth, gateways))
+    };
     let tasks = Vec::from_iter((0..).zip(firsts).map(start));
     let first = clients.p99s().await;
     sim.sleep(2 * GRACE).await;
