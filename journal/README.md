@@ -133,6 +133,8 @@ Triples are east / central / west, in ms. The least that physics allows a commit
 - [flight-time](flight-time.md): a flood's writes in flight are bounded by time, since grants come too late.
 - [noisy-fleet](noisy-fleet.md): no rate follows the worst of many machines. *Deleting the sum of queues was needed, and far from enough.*
 - [shedding-at-the-client](shedding-at-the-client.md): a gateway tells each token what share of its calls to keep back. *The stores' grants could not go.*
+- [crowded-gateways](crowded-gateways.md): a gateway that is busier than its peers hands clients over, and helper threads read only a turn ahead.
+- [counting-overload-code](counting-overload-code.md): the files that deal with overload, and what fails without each mechanism. *The aim of 4,000 lines is missed.*
 - [three-times-capacity](three-times-capacity.md): a congestion window in the client, and reads that yield to transactions.
 - [full-disks](full-disks.md): budgets come from the real disk, and a full one is waited out.
 - [trimming-by-growth](trimming-by-growth.md): a log is trimmed, and stores save, when the space is wanted.
