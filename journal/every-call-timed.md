@@ -31,3 +31,18 @@ A higher rate also brought more rounds, which that last figure includes; [it was
 
 In three runs on 32 quiet cores, the certifier's benchmark judged 289,000, 297,000 and 338,000 transactions a second in its case of 40,000.
 9,000 idle watches cost a node 0.25, 0.26 and 0.24 cores, and took a commit's p99 from 3.6, 3.2 and 2.8 ms to 6.2, 5.7 and 5.0.
+
+## A second timing
+
+These are medians of three calls, in ms, in a development build on a busy machine. The small calls took 0.2 to 25 ms through every library, as noise allowed. The large ones still differ by their encoding.
+
+| | HTTP | gRPC | command | Go | Java | Python | Rust |
+|---|---|---|---|---|---|---|---|
+| read 1,000 entities | 33 | 10 | 45 | 43 | 57 | 40 | 15 |
+| scan 10,000 entities | 311 | 111 | 326 | **513** | 298 | 356 | 109 |
+| 10,000 changes of a history | 215 | 85 | 165 | 297 | 313 | 279 | 106 |
+| 10,000 past entries of a watch | 214 | 55 | 238 | 301 | 203 | 194 | 66 |
+| write 1,000 entities | 49 | 72 | 221 | 86 | 164 | 54 | 37 |
+
+The worst gap was Go's large pages. It now reads the bookmark from the end of a large answer, and parses the page once. Decoding such a page took 272, 279 and 290 ms before, and 197, 213 and 245 after.
+The gateway still renders a large JSON answer twice.

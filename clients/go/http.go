@@ -54,7 +54,22 @@ type envelope struct {
 	Error           *failure
 }
 
+// lastFields reads the envelope from the end of a reply, where a gateway puts it. Parsing all of a large page
+// for that would take a quarter of the call. An attribute of the same name leaves text that is not one object.
+func (a answer) lastFields() (it envelope, isFound bool) {
+	at := bytes.LastIndex(a.body, []byte(`,"bookmark":`))
+	if a.status != http.StatusOK || at < largeAnswer || json.Unmarshal(append([]byte("{"), a.body[at+1:]...), &it) != nil {
+		return it, false
+	}
+	return it, it.Bookmark != "" && it.Stamp != "" && it.Error == nil
+}
+
+const largeAnswer = 4 << 10
+
 func (a answer) open() envelope {
+	if it, isFound := a.lastFields(); isFound {
+		return it
+	}
 	var it envelope
 	if json.Unmarshal(a.body, &it) == nil {
 		isReply := it.Bookmark != "" && (a.status == http.StatusOK || a.status == http.StatusConflict)
