@@ -57,6 +57,7 @@ Triples are east / central / west, in ms. The least that physics allows a commit
 - [unpack-once](unpack-once.md): a batch is unpacked once, and its format stays.
 - [live-views](live-views.md): a whole read passes over removed attributes.
 - [empty-ranges](empty-ranges.md): a scan leaps the entities that an earlier one found removed.
+- [acks-in-portions](acks-in-portions.md): why gets wait at a busy gateway, and a remedy that is unproven.
 - [second-edition](second-edition.md): which fixes need new formats, and how 0.2.0 was recorded.
 - [confirmed-configuration](confirmed-configuration.md): how nodes and commands know that theirs is the log's.
 - [live-change](live-change.md): where the configuration is decided, and how roles move.
