@@ -32,6 +32,13 @@ impl NonblockingStream {
         &self.socket.tcp
     }
 
+    /// Lets the ack of the next request wait for an answer to ride on. Call it after sending one: the
+    /// kernel gives up delaying acks whenever an answer has been slow, as every write's is.
+    pub fn delay_next_ack(&self) {
+        #[cfg(target_os = "linux")]
+        let _ = std::os::linux::net::TcpStreamExt::set_quickack(&*self.socket.tcp, false);
+    }
+
     /// Input has come, or the end of it if `is_ending`.
     pub fn on_readable(&mut self, is_ending: bool) {
         self.socket.is_drained = false;

@@ -87,11 +87,16 @@ impl MaybeTlsStream {
         self.delays_acks = true;
     }
 
+    /// Lets the ack of what comes next wait for a packet to ride on. Call it after sending a request.
+    pub fn delay_next_ack(&mut self) {
+        #[cfg(target_os = "linux")]
+        let _ = self.socket().set_quickack(false);
+    }
+
     /// The kernel keeps resetting `TCP_QUICKACK`, so it is cleared after every read.
     fn after_reading(&mut self) {
-        #[cfg(target_os = "linux")]
         if self.delays_acks {
-            let _ = self.socket().set_quickack(false);
+            self.delay_next_ack();
         }
     }
 

@@ -20,6 +20,8 @@ struct TestSession {
     link: GatewayLink,
     gateway: TcpStream,
     deframer: Deframer,
+    /// Since the first.
+    pings: usize,
 }
 
 impl TestSession {
@@ -46,7 +48,7 @@ impl TestSession {
         let gateway = tokio::task::spawn_blocking(greet).await.unwrap();
         drop(link.reserve().await.unwrap());
         tokio::time::pause();
-        let mut session = Self { link, gateway, deframer: Deframer::default() };
+        let mut session = Self { link, gateway, deframer: Deframer::default(), pings: 0 };
         advance(WRITE_BATCH_DELAY).await;
         for _ in 0..requests {
             session.queue(write()).await;
@@ -75,7 +77,7 @@ impl TestSession {
         let (mut count, mut bytes) = (0, Vec::new());
         let _would_block = self.gateway.read_to_end(&mut bytes);
         let tally = |tag, _: &[u8]| {
-            count += usize::from(tag != PING);
+            *if tag == PING { &mut self.pings } else { &mut count } += 1;
             true
         };
         self.deframer.feed(&bytes, usize::MAX, tally).unwrap();
@@ -129,4 +131,20 @@ async fn a_batch_is_sent_as_soon_as_its_most_urgent_call_is_due() {
     }
     assert_eq!(session.arrivals_within(BATCH_DELAY + MILLISECOND).await, 3);
     assert_eq!(session.link.phase(), LinkPhase::Up);
+}
+
+#[tokio::test]
+async fn a_gateway_that_has_answered_a_ping_is_given_twice_as_long_before_the_next() {
+    let mut session = TestSession::with_unanswered(1).await;
+    let step = Duration::from_millis(160);
+    session.arrivals_within(step).await;
+    assert_eq!(session.pings, 1);
+    let mut pong = Vec::new();
+    frames::put_ping(&mut pong);
+    session.gateway.write_all(&pong).unwrap();
+    session.arrivals().await;
+    for pings in [1, 2] {
+        session.arrivals_within(step).await;
+        assert_eq!(session.pings, pings);
+    }
 }

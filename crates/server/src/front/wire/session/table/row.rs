@@ -333,7 +333,8 @@ impl Row {
         };
         match write_all() {
             Err(error) if error.kind() == ErrorKind::WouldBlock => self.is_socket_full = true,
-            written => self.note_failure(written),
+            Ok(()) => self.stream.delay_next_ack(),
+            failed => self.note_failure(failed),
         }
         sent
     }
