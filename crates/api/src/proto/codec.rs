@@ -220,6 +220,12 @@ impl<'a> ProtoReader<'a> {
             let Some(next) = next else { return invalid("the message is not valid protobuf") };
             (rest, count) = (next, count + 1);
         }
+        self.count_fields(count)
+    }
+
+    /// Takes the fields of one message from the budget.
+    #[inline]
+    pub(super) fn count_fields(&self, count: usize) -> Decoded<()> {
         let FieldBudget { in_one_message, in_all } = self.budget;
         if count > in_all.get().min(*in_one_message) || self.depth > DEPTH {
             return invalid("the message has too many fields, or nests too deeply");

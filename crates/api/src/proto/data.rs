@@ -73,11 +73,48 @@ impl ProtoMessage<'_> for Write {
 /// A `repeated Attribute`. Its message has the mark in fields of its own.
 impl ProtoField<'_> for Changes {
     fn put(&self, number: usize, out: &mut ProtoWriter<'_>) {
-        self.iter().for_each(|change| change.put(number, out));
+        self.iter().for_each(|(name, value)| Attribute(name, value).put(number, out));
     }
 
     fn get(message: &ProtoReader<'_>, number: usize) -> Decoded<Self> {
-        message.each::<(&str, _)>(number).collect()
+        message.each(number).map(|it| it.map(|Attribute(name, value)| (name, value))).collect()
+    }
+}
+
+/// An `Attribute` of a write. Nearly all are a short name and a short string, in the one way that
+/// every library encodes those. Such an attribute is read where it lies, with one check of its text.
+struct Attribute<'a>(&'a str, Option<ValueRef<'a>>);
+
+impl<'a> Attribute<'a> {
+    /// Its name, its value, and the value's string.
+    const FIELDS: usize = 3;
+
+    #[inline]
+    fn of_short_strings(bytes: &'a [u8]) -> Option<Self> {
+        // Keys and short lengths are ASCII.
+        let field = |key: char, text: &'a str| {
+            let text = text.strip_prefix(key)?;
+            let length = text.bytes().next().filter(u8::is_ascii)?;
+            text[1..].split_at_checked(length.into())
+        };
+        let (name, rest) = field('\x0a', str::from_utf8(bytes).ok()?)?;
+        let (value, "") = field('\x12', rest)? else { return None };
+        let (text, "") = field('\x0a', value)? else { return None };
+        Some(Self(name, Some(ValueRef::String(text))))
+    }
+}
+
+impl<'a> ProtoField<'a> for Attribute<'a> {
+    fn put(&self, number: usize, out: &mut ProtoWriter<'_>) {
+        (self.0, self.1).put(number, out);
+    }
+
+    #[inline]
+    fn get(message: &ProtoReader<'a>, number: usize) -> Decoded<Self> {
+        match Self::of_short_strings(message.get(number)?) {
+            Some(attribute) => message.count_fields(Self::FIELDS).map(|()| attribute),
+            None => message.get(number).map(|(name, value)| Self(name, value)),
+        }
     }
 }
 
