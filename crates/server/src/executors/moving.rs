@@ -57,11 +57,11 @@ mod tests {
                 reply.send(std::thread::current().name().unwrap().to_owned()).unwrap();
             }
         };
-        let (threads, place) =
-            (Executors::start(Rounds::fixed(Duration::ZERO)), Arc::new(Mutex::new(None)));
+        let threads = Arc::new(Executors::start(Rounds::fixed(Duration::ZERO)));
+        let place = Arc::new(Mutex::new(None));
         let wanted = Arc::clone(&place);
         let task =
-            tokio::spawn(run_where_wanted(threads.into(), move || *lock(&wanted), work.boxed()));
+            tokio::spawn(run_where_wanted(threads.clone(), move || *lock(&wanted), work.boxed()));
         let (shared, own) = (Some(Executor::Stripes(0)), Some(Executor::Kv(0)));
         for (wanted, thread) in
             [(shared, "stripes-0"), (own, "kv-0"), (None, "kv-0"), (shared, "stripes-0")]
@@ -70,6 +70,10 @@ mod tests {
             let (reply, answer) = oneshot::channel();
             ask.send(reply).unwrap();
             assert_eq!(answer.await.unwrap(), thread);
+            // Until its thread has run something else, the work could take the next input unwoken.
+            for executor in [shared, own].into_iter().flatten() {
+                threads.runtime(executor).spawn(async {}).await.unwrap();
+            }
         }
         drop(ask);
         task.await.unwrap();
