@@ -19,7 +19,7 @@ The runs at 0.3 and 0.2 took 20 s and were of 6efba7d2. The others took 15 s and
 | 0.45 | new | 18.5 to 18.7 | 380 to 774 | 901 or more | 1,002 or more | 867 or more | 520 or more |
 
 The old build's 960 was one stall at the end of one run. Its other two runs had 64 and 72, so transactions on twelve nodes now wait a few ms longer.
-**One machine does not hold 0.45.** It acked 99% of the updates, with four or five cores idle, so probably some thread is full. That has not been traced.
+**One machine does not hold 0.45.** It acked 99% of the updates, with four or five cores idle, so probably some thread is full. [That guess was wrong,](rounds-by-load.md) and west's p99 at 0.3 came from the small data set.
 With `hot.toml --scale 0.05 --pipelined`, 99.5 to 99.6% of the hot transactions committed within a second, against 99.8%.
 
 ## Where the cores go
