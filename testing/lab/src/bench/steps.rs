@@ -73,8 +73,8 @@ impl BenchRun<'_> {
         // A token with prefixes costs more to enforce than the operator's, and is the usual kind.
         let kinds = ["shipment/", "container/", "slot/"].map(Into::into);
         let confined = self.local.map(|local| local.confined_to(&kinds)).transpose()?;
-        let cluster = confined.as_ref().unwrap_or(cluster);
-        let factory = || self.callers(cluster).with_http(cluster, plan.workload.http_share);
+        let of_load = confined.as_ref().unwrap_or(cluster);
+        let factory = || self.callers(of_load).with_http(of_load, plan.workload.http_share);
         let generator = LoadGenerator::connect(plan, assignment, stats, factory).await?;
         let filters = slices(plan.subscribers).chain(watched_shipments(plan));
         let mut subscribers = Some(self.subscribe(filters.collect(), imported).await?);
