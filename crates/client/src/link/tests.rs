@@ -141,8 +141,12 @@ async fn a_gateway_that_has_answered_a_ping_is_given_twice_as_long_before_the_ne
     assert_eq!(session.pings, 1);
     let mut pong = Vec::new();
     frames::put_ping(&mut pong);
+    // The driver ends a probe when it reads anything, which shows that it has the pong.
+    lock(&session.link.shared.state).probe = PingState::Sent;
     session.gateway.write_all(&pong).unwrap();
-    session.arrivals().await;
+    while lock(&session.link.shared.state).probe == PingState::Sent {
+        yield_now().await;
+    }
     for pings in [1, 2] {
         session.arrivals_within(step).await;
         assert_eq!(session.pings, pings);
