@@ -66,3 +66,7 @@ The middle rows send searches to the gateways' few slots for costly queries with
 ### Our mistake
 The first start was missed, because one slow machine took nine minutes over its share of the import, where the others took four. The benchmark can now use an import that is already there.
 The comparison of the stores then took nine minutes, since an archive's digest reads its objects about four times. The cluster cost 271 core-hours, of which the load was 65.
+
+## The second run
+**The question.** With ten ordinary gateways, clients that spread by load, and chains whose links are made side by side, is the peak held, and how much of twice the peak?
+One machine has too few gateways and no slow hosts. The layout is the same, but the run has a twentieth of the shipments and destroys no machine, which makes it a third as dear.
