@@ -49,3 +49,7 @@ Dates from different gateways need not be in order, so a record stands for a dif
 ## What the tests found
 
 The simulator's oracle writes the marker and the ledger for itself. It catches two planted bugs: an archive that overlooks saved markers, and a certifier that follows a pointer into the ledger.
+Seeds 5000001000 to 5000001999 passed, and so did about 500 on earlier versions of the code. None failed. A seed takes about two seconds of a core, and a sweep of 20,000 has not been run.
+
+On a demo of nine nodes, twelve threads wrote, erased and read through three kills and a cut, while `erase --from` erased 20,000 more keys. Each of the 638 acked erasures began its history in a region drawn at random, and had its position in the ledger.
+An older backup was then restored into a secured cluster with that list. The command was killed while it erased, and a second run finished with the same keys and dates.
