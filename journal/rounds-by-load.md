@@ -74,6 +74,8 @@ At 0.45 the old build has the old generator, so that row does not compare the no
 
 With `hot.toml --scale 0.05 --pipelined`, twice, the cores fell from 8.1 and 8.2 to 5.8 and 5.5. Of the hot transactions 98.8 and 99.4% committed within a second, against 99.8 and 99.3%.
 `noisy.toml` ran twice on the new build, with no breach. Its nodes have one core and a hub, so their rounds are as they were.
+`peak.toml` at 0.02 with the same noise, on nodes of several threads, ran twice on eight cores in a development build. It acked 95.5 and 98.3% of the updates, with no breach.
+**No build with short rounds ran beside it, so what longer rounds cost on a noisy fleet is not measured.** A secured run that was offered nine times the updates that it acked had no breach either.
 
 ## Where the time goes, and the roofline
 These are the middle runs at 0.3. Each second has 135,000 calls, 75,000 writes and 12,000 transactions, 49,000 frames and 3,700 syncs.
