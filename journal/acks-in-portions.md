@@ -20,7 +20,7 @@ Of the 313,000 frames, 194,000 are gets and transactions' reads, with their answ
 
 ## Why portions are not in the product
 
-[The patch](acks-in-portions.patch) has them in the gateway's role. It has not been shown to beat its absence on real processes: in five of six alternating runs the cores were full, in most of those with other work.
+[The patch](acks-in-portions.patch) has them in the gateway's role. It has not been shown to beat its absence on real processes: only one of six alternating runs had the cores to itself and room to spare.
 In the census it adds 2 to 7% to the frames, since shorter turns batch fewer gets. And with it `one_shared_core_serves_four_fifths_of_its_capacity_to_callers_that_ignore_the_level` failed, which passes narrowly in any case.
 It is worth a comparison on separate machines, where a client's message costs most.
 

@@ -51,7 +51,21 @@ Nearly every loss that was traced had one cause. A pipelined caller left its cha
 | A reader with little time left goes to the end of the line, and not to its head. | 90 → 95% after two seconds, as the mean of three seeds with twice the stalls and three with late workers. |
 | When a caller vanishes, only its successor is declined, and the rest wait for that one to read again. | While one caller in twenty vanishes, 1.37 and 1.40 → 1.30 and 1.28 attempts for each commit. |
 | A missing link is awaited for three times as long as links have lately taken, and not always for 200 ms. | In the same storm, 96.1 to 96.7% → 99.4 to 99.6%, and 1.30 → 1.22 attempts. |
-| A caller who is handed no values assumes the snapshot's. | With twice the stalls and five seconds of patience, 81.5 and 91.5% → 95.4 and 93.0%. A second tester had seen 24 looping callers stay at 19 commits a second on real processes for the lack of it. |
+| A caller who is handed no values assumes the snapshot's. | With twice the stalls and five seconds of patience, 81.5 and 91.5% → 95.4 and 93.0%. An independent test had seen 24 looping callers stay at 19 commits a second on real processes for the lack of it. |
+
+## On processes
+
+Each row is one run of `hot.toml --scale 0.01 --data-scale 0.005 --duration 15 --pipelined`, with nine nodes, in a development build. None was compared with the old build under the same conditions.
+
+| | within 1 s | attempts | the busiest, a second | east's cold p50; p99, ms |
+|---|---|---|---|---|
+| eight quiet cores, with disks in memory | 99.9% | 1.19 | 186 | 52; 62 |
+| the first form, on a shared disk that stalled | 93.0% | 1.42 | 148 | 62; 383 |
+| with noise added, on cores that other work had filled | 41.7% | 1.98 | 6 | 542; never |
+| serial chains, in a release build, with that noise on quiet cores | 80.7% | 1.26 | 22 | 143; 283 |
+
+The noise was `lost_share = [0.1, 0.2]`, with no slow nodes. The last row's twin in the new build was twice stopped by a time limit, so **the gain under noise is shown only in the simulator.**
+The build of the first and third rows also had [acks in portions](acks-in-portions.md).
 
 ## What gained nothing
 
