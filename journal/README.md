@@ -93,6 +93,8 @@ Triples are east / central / west, in ms. The least that physics allows a commit
 
 ## Results
 - [cost-of-the-third-edition](cost-of-the-third-edition.md): cores, waits and chains against 0.3.0, in alternating runs.
+- [the-advised-cluster-at-the-peak](the-advised-cluster-at-the-peak.md): 99 machines, before and after clients spread over more gateways; and where the cores go now.
+- [the-peak-on-small-machines](the-peak-on-small-machines.md): 135 machines of two cores are short of gateways.
 - [where-the-time-goes](where-the-time-goes.md): the whole peak on 75 machines, by phase and by machine, beside the limits.
 - [many-machines-again](many-machines-again.md): returns, a repair and cuts at the whole peak, on 108 machines.
 - [peak-and-twice-the-peak](peak-and-twice-the-peak.md): 33 starved machines, beside 953ad49e.

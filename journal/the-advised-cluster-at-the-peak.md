@@ -70,3 +70,37 @@ The comparison of the stores then took nine minutes, since an archive's digest r
 ## The second run
 **The question.** With ten ordinary gateways, clients that spread by load, and chains whose links are made side by side, is the peak held, and how much of twice the peak?
 One machine has too few gateways and no slow hosts. The layout is the same, but the run has a twentieth of the shipments and destroys no machine, which makes it a third as dear.
+
+[The run](reports/advised-99-machines-spread.json) was of dbaa31c3, for 270 s, with 27 machines for the generators. The hosts took 52 cores. **None of 94 million answers was wrong.**
+
+| seconds | what happened | updates acked | cold p50 | cold p99 | cores |
+|---|---|---|---|---|---|
+| 0 to 90 | nothing | at least 99.92% | 120 / 112 / 147 | 332 / 754 / 506 | 82 |
+| 90 to 180 | the leading hub and a worker are each paused, and each killed | at least 99.86% | 134 / 137 / 170 | 297 / 831 / 543 | 82 |
+| 180 to 240 | twice the peak | 88% | 1,380 / 1,511 / 1,815 | over 1% failed | 125 |
+| 240 to 270 | the peak again | all but 0.8% | 147 / 125 / 181 | 429 / 492 / 748 | 92 |
+
+The report counts each second's failures of all kinds together, so the shares at the peak charge every failed call to the updates.
+From 30 to 90 s no update was refused as overload, and the nodes took 79 cores, 272,000 frames and 731 MB a second. At twice the peak they served 57,000 commits of the 75,000 that were due, and recovered within ten seconds.
+
+- **The collapse is gone.** Three things changed together, so the run cannot say what each gained. [The cut's run](the-cut-on-the-advised-cluster.md) had the ten gateways and no spreading, and acked 99.2% before its cut.
+- **The aims for cores, frames, bytes and waits are still missed.** About 15 of the 25 cores that were saved are searches and cold reads, which a twentieth of the data makes cheap.
+- **The p99 is partly the generators'.** In the median second some operation began about half a second late, and that counts in its wait. The gateways' own means were 21 ms for a read and 99 ms for a commit.
+- **Hot transactions hardly gained:** 60% committed within a second, the burst included, though the busiest container took 65 commits a second where it took 8. The report does not give that share by period.
+- **23,495 outcomes were never learned,** because their resends got `too_old`.
+
+### Where the cores go now
+These are the nodes' cores. The floor is the earlier estimate from profiles, and was not measured here.
+
+| threads | at the peak | at twice the peak | the floor at the peak |
+|---|---|---|---|
+| stripes and key-value stores | 31 | 41 | 16, for all the stores |
+| other stores, queries, saves and compaction | 13 | 37 | in the row above |
+| gateways and their connections | 26 | 35 | 5, for the kernel alone |
+| hubs | 6 | 8 | |
+| log writers | 3 | 3 | |
+| all | 79 | 124 | about 25 |
+| besides: the machines' own work, mostly on packets | 73 | 72 | |
+
+The second peak costs 45 cores, and adds no frames. So about 34 of the first 79 are the fixed cost of rounds on 99 machines, most of it in the stripes' threads, which took the same 26 cores at both loads.
+The disks are what make the machines so many. Fewer and larger ones, or slower rounds in followers, are the next things to try.

@@ -108,7 +108,8 @@ fn of_the_whole_peak(most_gateways: usize) -> Census {
 /// With small disks the peak needs more cells than its work does, and so more packets.
 #[test]
 fn the_whole_peak_takes_a_quarter_of_a_million_packets_on_machines_of_four_cores() {
-    assert!(of_the_whole_peak(usize::MAX).packets <= 250_000.0);
+    let census = of_the_whole_peak(usize::MAX);
+    assert!(census.packets <= 250_000.0 && census.query_packets <= 170_000.0);
 }
 
 /// Seven gateways are the fewest that the peak needs. Each further one has fewer gets to batch.
