@@ -126,6 +126,11 @@ impl Chain {
         has_room
     }
 
+    /// Its entity has been erased, so nobody may be shown what that held.
+    pub(super) fn forget_values(&mut self) {
+        (self.committed, self.superseded, self.pending) = Default::default();
+    }
+
     /// What the next link must assume.
     fn tip(&self) -> &Values {
         if self.undecided.is_empty() { &self.committed } else { &self.pending }

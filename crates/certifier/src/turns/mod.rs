@@ -213,6 +213,7 @@ impl TurnScheduler {
                 }
             }
         }
+        self.forget_erased_values(batch);
         // After all the verdicts, so that a released caller learns of the whole fold's writes.
         for claim in batch.verdicts.iter().filter_map(|verdict| verdict.caller.turn_claim) {
             if let Some(ContendedField { queue, .. }) = self.fields.get_mut(&claim.wait_queue) {
@@ -347,6 +348,22 @@ impl TurnScheduler {
     /// As of the last review, hottest first.
     pub fn hottest(&self) -> &[Hotspot] {
         &self.hottest
+    }
+
+    /// An erasure need claim no turn, so its chain may not have been given its verdict.
+    fn forget_erased_values(&mut self, batch: &FlatVerdictBatch) {
+        if self.chains.is_empty() {
+            return;
+        }
+        let writes = batch.verdicts.iter().flat_map(|verdict| batch.writes(verdict));
+        for write in writes.filter(|write| write.is_erasure()) {
+            for (id, chain) in &mut self.chains {
+                if self.fields.get(id).is_some_and(|it| it.field.entity.as_bytes() == write.entity)
+                {
+                    chain.forget_values();
+                }
+            }
+        }
     }
 
     fn time(&self, now: Instant) -> HubTime {

@@ -104,6 +104,24 @@ fn a_chain_makes_way_for_another_region_and_those_whom_it_leaves_too_long_are_re
 }
 
 #[test]
+fn no_reader_is_handed_a_value_that_has_been_erased() {
+    let mut regions = TurnsHarness::with_readers([]);
+    regions.take_turn(3);
+    let mut erasure = set_slot(HOT);
+    erasure.writes[0].remove = true;
+    erasure.writes[0].edits = vec![(erasure::MARKER.into(), Edit::Set(true.into()))];
+    regions.propose(0, erasure, None, None);
+    assert_eq!(regions.commits.last(), Some(&0));
+    regions.read(5).into_iter().for_each(|signal| regions.signals.push((5, signal)));
+    regions.wait(700);
+    assert!(
+        regions.signals.contains(&(5, TurnSignal::Pending(Vec::new()))),
+        "{:?}",
+        regions.signals
+    );
+}
+
+#[test]
 fn readers_of_a_field_that_nobody_writes_wait_for_one_caller_at_most() {
     let (mut regions, nothing) = (TurnsHarness::hot(), TurnSignal::Pending(Vec::new()));
     assert_eq!(regions.read(2).as_ref(), Some(&nothing));
