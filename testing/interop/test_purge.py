@@ -56,6 +56,13 @@ class Secret:
                 found |= {path} if self.is_in(path.read_bytes()) else set()
         return found
 
+    def keys_in(self, s3: S3, prefix: str) -> set[str]:
+        found = set()
+        for key in s3.list(prefix):
+            with suppress(s3.api.exceptions.NoSuchKey):
+                found |= {key} if self.is_in(s3.get(key)) else set()
+        return found
+
 
 class Site(Small):
     """Three replicas. `a` keeps its archives on S3, and `sql` its copies in PostgreSQL."""
@@ -96,11 +103,11 @@ def fails(cluster: Cluster, *arguments: object) -> str:
     return done.stdout + done.stderr
 
 
-def places(secret: Secret, site: Site, objects: dict[str, bytes], tables: Tables) -> set[str]:
+def places(secret: Secret, site: Site, keys: set[str], tables: Tables) -> set[str]:
     """Where it is, by the first word of each folder's name."""
     files = secret.files_in(site.dir)
     found = {path.relative_to(site.dir).parts[1].split("-")[0] for path in files}
-    found |= {"bucket" for body in objects.values() if secret.is_in(body)}
+    found |= {"bucket"} if keys else set()
     row = tables.query("""SELECT string_agg(convert_to(concat(attributes, unindexed), 'UTF8')
         || state, '') FROM meridian.versions""")
     return found | ({"postgres"} if secret.is_in(row[0]) else set())
@@ -116,11 +123,7 @@ def test_a_value_is_found_everywhere_before_a_purge_and_nowhere_after(
     log = tmp_path / "purge.log"
 
     def where(secret: Secret) -> set[str]:
-        objects = {}
-        for key in s3.list(own):
-            with suppress(s3.api.exceptions.NoSuchKey):
-                objects[key] = s3.get(key)
-        return places(secret, site, objects, tables)
+        return places(secret, site, secret.keys_in(s3, own), tables)
 
     def purge() -> Process:
         command = [BINARY, "purge", "--through", "now", "--json", "--cluster", site.file]
@@ -130,7 +133,7 @@ def test_a_value_is_found_everywhere_before_a_purge_and_nowhere_after(
     before = client.write(update("person/7").set(name="Ada"))
     client.write(update("person/7").set(email=erased.value))
     client.write_if([], [update("person/7").set(note=erased.value)])
-    client.write(update("person/8").set(email=kept.value))
+    tables.at(client.write(update("person/8").set(email=kept.value)))
     read = {"entity": "person/7", "attributes": ["email"], "position": before}
     stale = {"reads": [read], "writes": [{"entity": "a", "set": {"n": 1}}]}
     stale["id"] = {"client": "clerk", "sequence": 1}
@@ -146,14 +149,17 @@ def test_a_value_is_found_everywhere_before_a_purge_and_nowhere_after(
     assert "OVERDUE: person/7" in fails(site, "erasure", "status", "--within", "1ms")
     site.processes["sql"].kill()
     assert "sql does not answer" in fails(site, "purge", "--through", "now")
+    site.processes["b"].kill()
     shutil.copytree(site.dir / "b/kv-0", site.dir / "b/kv-0.damaged")
     shutil.copytree(site.dir / "b/stripe-0", site.dir / "b/stripe-0.lost")
+    site.processes["b"].start()
     site.processes["sql"].start()
     site.processes["a"].kill()
-    held = next(key for key in s3.list(own) if erased.is_in(s3.get(key))).split("/objects/")[0]
+    held = min(erased.keys_in(s3, own)).split("/objects/")[0]
     s3.put(next(key for key in s3.list(held + "/") if key.endswith(".postings")), b"damaged")
     site.processes["a"].start()
     site.processes["a"].until_logged("starts empty")
+    eventually("it has recovered", lambda: is_healthy(site))
 
     def write() -> None:
         settled(client, lambda: client.write(update(f"crate/{random.randrange(99)}").set(n=1)))

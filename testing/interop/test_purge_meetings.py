@@ -39,9 +39,6 @@ def test_a_purge_waits_for_a_region_that_is_cut_off_whose_backlog_writes_the_ent
 def test_a_cold_object_fails_a_purge_until_it_is_restored(
     s3: S3, own: str, tmp_path: Path, stack: ExitStack
 ) -> None:
-    def keys() -> set[str]:
-        return {key for key in s3.list(own) if erased.is_in(s3.get(key))}
-
     erased, lifecycle, url = Secret(), Lifecycle(), f"s3://{s3.BUCKET}/{own.rstrip('/')}"
     env = s3.env | {
         "AWS_ENDPOINT": f"http://{stack.enter_context(Proxy(s3.url, lifecycle)).address}"
@@ -50,13 +47,13 @@ def test_a_cold_object_fails_a_purge_until_it_is_restored(
     node.client().write(update("person/7").set(email=erased.value))
     node.run("backup", "--to", tmp_path / "makes-a-save")
     node.client().erase("person/7")
-    lifecycle.cold = min(key for key in keys() if key.endswith(".parquet"))
+    lifecycle.cold = min(key for key in erased.keys_in(s3, own) if key.endswith(".parquet"))
     assert lifecycle.cold.split("/")[-1] in fails(node, "purge", "--through", "now")
     assert node.run("erasure", "status")["unpurged"] == 1
     lifecycle.cold = None
     assert node.run("purge", "--through", "now")["purged"] == 1
     node.kill()
-    assert keys() == set() and erased.files_in(node.dir) == set()
+    assert erased.keys_in(s3, own) == set() and erased.files_in(node.dir) == set()
 
 
 def test_a_backup_that_spans_the_switch_to_a_purged_archive_fails(tmp_path: Path) -> None:
