@@ -74,6 +74,8 @@ Triples are east / central / west, in ms. The least that physics allows a commit
 - [second-restart](second-restart.md): a dead member is suspended, so that the other two can restart.
 - [a-backlog-by-capacity](a-backlog-by-capacity.md): measured capacity paces a merge.
 - [a-backlog-in-portions](a-backlog-in-portions.md): a backlog's receiver paces its own disk, and senders have no controllers.
+- [a-merge-on-busy-machines](a-merge-on-busy-machines.md): late threads held shipping and the stores back; a lower ceiling does not save the tail.
+- [the-cut-on-the-advised-cluster](the-cut-on-the-advised-cluster.md): the ten-minute cut on 99 machines, and why its merge did not yield.
 - [a-hub-that-lags](a-hub-that-lags.md): a returning hub replays only the last seconds, and several folds in a turn.
 - [ids-that-never-ran](ids-that-never-ran.md): the dedup table records which ids it has dropped, so the others can still run.
 - [a-backlog-by-live-calls](a-backlog-by-live-calls.md): a merge yields to live calls' queues, and not to the slowest machine; why gateways forward nothing.

@@ -8,3 +8,41 @@ One machine carries a third of that load, and has neither the packets' cost nor 
 The merge does not depend on the number of shipments, so the run has a twentieth of them. The planner advises 63 machines of four cores for that, but those cannot do it.
 West must apply 150 million entries in 120 s, which is five times its usual rate. That usually takes 17 of its cores, so it would need about 85, and its workers would have 72.
 The smallest cluster that can answer the question is therefore the one that is advised for all the shipments: 99 machines.
+
+## The run
+[One run](reports/cut-99-machines.json) of f261cbb1. West was cut off from 60 to 660 s. The hosts stole 50 cores, and the cluster cost 216 core-hours. There was no breach in 240 million answers, but **every aim was missed.**
+
+| | the aim | the run |
+|---|---|---|
+| west opened, and stayed open | within 120 s | after about 125 s; its dispatchers were served after 200 s |
+| `regional` writes acked in the merge | 99% | 47% in the worst 20 s |
+| the others' cold transactions | a p99 within 1.5 times its usual | over half failed from 740 to 780 s, and commits fell from 25,000 a second to 6,700 |
+| requests whose outcome was never learned | none | 13,906 |
+
+Gateways were very uneven in that build. East was refusing 7% of its writes before the heal.
+
+## Why the merge did not yield
+These are means, in ms, for east / central. Central led the merger.
+
+| from | thousand entries a second | east's gate | central's vote | a verdict | a read | MB a second to east's logs |
+|---|---|---|---|---|---|---|
+| 640 s | 189 | 14 | 59 | 103 / 90 | 91 / 41 | 157 |
+| 680 s | 593 | 44 | 93 | 282 / 299 | 223 / 98 | 534 |
+| 740 s | 751 | 183 | 235 | 765 / 736 | 517 / 378 | 159 |
+| 800 s | 259 | 22 | 67 | 156 / 137 | 279 / 304 | |
+
+- **For the first minute, shipping set the pace,** at five times the write rate. No credit limits it, or what the others send west, and some workers sent over 100 MB a second. Verdicts already took three times as long.
+- **Then the backlog had arrived, and was folded at seven times.** Verdicts took seven times as long, and the median key-value copy was 100,000 entries behind.
+- **The pacer saw almost none of it.** A verdict's wait counts only while the hubs' threads are saturated, and they were half idle: the time went at the gate and the vote, which wait for stripes. Stores and stripes count by their best or median copy, and only by what has been sent to it.
+
+So a merge should yield to the time that verdicts take, wherever that is spent. On this fleet that would cost the 120 s.
+[This patch](yield-to-verdicts.patch) does so beyond one and a half times their usual time. The simulator's rejoins pass with it, but it has not run on real processes, and it leaves shipping unpaced.
+
+**The logs' extra writes are the backlog itself.** East's logs wrote 377 MB a second more while 400,000 entries a second arrived, on three replicas. Its usual entries cost nearly as much each. The rate was normal again once shipping had ended, in the middle of the merge.
+
+## Why outcomes were lost
+Gateways answered `too_old` to 12,800 plain writes, all at the heal and, as far as they were counted by region, all in east. They did so to 1,400 transactions, 1,000 of those a minute after west opened.
+A dedup table was at its limit of borrowed room each time: 45 MB at one of east's stripes, where central's had 5, and 47 MB at the hubs.
+
+We infer the rest. The benchmark resends nothing until a fault is over, even in a region that the fault has not touched. While one id is unsettled, a table keeps all of that client's later outcomes.
+When it runs short it drops the oldest, which is the one that the client still needs. A client should be able to say which ids it awaits, so that the others can go first. That is not built.

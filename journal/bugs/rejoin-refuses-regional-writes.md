@@ -56,3 +56,8 @@ And the replay of what the others did yields to nobody. Real nodes write far mor
 Expected to fail, for the first: `a_region_that_rejoins_on_its_own_busy_core_goes_on_taking_regional_writes`, in `testing/sim/src/progress/backlogs.rs`.
 
 Under starved cores a real run also had west's stripes reach terms 42 and 50 with no node killed, and its nodes drop each other's connections as silent. That has not been followed.
+
+## With no senders' controllers
+
+In that story west now acks 34% in the first second after the heal, none in the next four, and then 26 to 57%. Its gateways refuse for `in_flight`. We infer that shipping, which nothing paces at the sender, fills its core.
+[On 99 machines](../the-cut-on-the-advised-cluster.md) west acked 53 to 78% during its merge. Still no fix has been tried.
