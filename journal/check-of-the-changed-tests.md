@@ -25,7 +25,7 @@ These were written after 3f7af937, and then weakened:
 
 ### Put back since
 
-- **The lost batch.** A second model ran the old story, and agrees. The oracle kept the lost block as final, so it took all of west's new blocks for a fork, and objected when a hub abroad copied one.
+- **The lost batch.** A second reader ran the old story, and agrees. The oracle kept the lost block as final, so it took all of west's new blocks for a fork, and objected when a hub abroad copied one.
   It now forgets the blocks that no disk has, and keeps the batches that are in flight. The old story passes with every check on, under its old name, and the unsealed one is beside it.
 - **`test_shedding.py`** has its refusal for another resource again, and fails at the first wrong mark. A try is repeated only if the client sent a call twice, or had no time left.
 - **`test_closed_regions.py`** has its exact counts again. A run with other counts fails, unless it had a silence after which a client may rightly resend; it is then made again, until one is exact.

@@ -84,7 +84,7 @@ The report counts each second's failures of all kinds together, so the shares at
 From 30 to 90 s no update was refused as overload, and the nodes took 79 cores, 272,000 frames and 731 MB a second. At twice the peak they served 57,000 commits of the 75,000 that were due, and recovered within ten seconds.
 
 - **The collapse is gone.** Three things changed together, so the run cannot say what each gained. [The cut's run](the-cut-on-the-advised-cluster.md) had the ten gateways and no spreading, and acked 99.2% before its cut.
-- **The aims for cores, frames, bytes and waits are still missed.** About 15 of the 25 cores that were saved are searches and cold reads, which a twentieth of the data makes cheap.
+- **The aims for cores, frames, bytes and waits are still missed.** About 20 of the 25 cores that were saved are searches and cold reads, which a twentieth of the data makes cheap.
 - **The p99 is partly the generators'.** In the median second some operation began about half a second late, and that counts in its wait. The gateways' own means were 21 ms for a read and 99 ms for a commit.
 - **Hot transactions hardly gained:** 60% committed within a second, the burst included, though the busiest container took 65 commits a second where it took 8. The report does not give that share by period.
 - **23,495 outcomes were never learned,** because their resends got `too_old`.
@@ -102,5 +102,5 @@ These are the nodes' cores. The floor is the earlier estimate from profiles, and
 | all | 79 | 124 | about 25 |
 | besides: the machines' own work, mostly on packets | 73 | 72 | |
 
-The second peak costs 45 cores, and adds no frames. So about 34 of the first 79 are the fixed cost of rounds on 99 machines, most of it in the stripes' threads, which took the same 26 cores at both loads.
+The second peak costs 45 cores, and adds no frames. So about 34 of the first 79 are the fixed cost of rounds on 99 machines. That overstates it a little, since not all of the second peak was served. Most of it is in the stripes and key-value stores, which took only a third more.
 The disks are what make the machines so many. Fewer and larger ones, or slower rounds in followers, are the next things to try.
