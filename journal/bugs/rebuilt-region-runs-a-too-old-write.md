@@ -50,3 +50,8 @@ These were worked through, and not built.
 | Log each first `too_old`, as a newer stamp is logged. | It closes the bug. But every such answer would wait for a batch of its own to be folded, so [a cut-off region](cut-off-region-never-says-too-old.md) could give none. |
 | Keep a second live table, of the folded log. | It needs no builder, but doubles the table's memory, and the work for each write. |
 | Have only the new epoch's first leader fetch a table, and send it to its followers. | The replicas would agree with each other, but not always with the lost region. It changes how an epoch's first leader is elected, also beside the last release. |
+
+## A fault in that fix
+The simulator's seed 1856 found it. A region that had skipped ahead after a cut built its folded table without the runs that it had missed, and sent that abroad.
+The other regions took it for a better one than their own, and forgot those runs. Nobody then knew one write's position, so every resend of it ended as `unknown`.
+A table that lacks positions is no longer sent. A rebase can still carry one to a single holder, and the others then supply the positions. Test: `a_snapshot_says_whether_it_lacks_positions`.

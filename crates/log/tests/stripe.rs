@@ -589,6 +589,20 @@ fn a_checkpoint_leaves_its_region_only_once_all_its_writes_are_folded() {
     assert!(leader.log.start_dedup_snapshot(last).is_none());
 }
 
+/// A replica that skipped ahead after a cut has missed some runs. Such a snapshot must not go abroad.
+#[test]
+fn a_snapshot_says_whether_it_lacks_positions() {
+    for missed in [0..0, 118..119, 119..120, 0..120] {
+        let mut leader = StripeHarness::elected();
+        let runs = leader.crowd(1..=120);
+        let given = runs[..missed.start].iter().chain(&runs[missed.end..]);
+        let mut builder = leader.log.start_dedup_snapshot(leader.log.length().batches).unwrap();
+        builder.advance(leader.log.group.committed(), u64::MAX).unwrap();
+        builder.finish(given, usize::MAX).unwrap();
+        assert_eq!(builder.has_gaps, !missed.is_empty(), "without the runs {missed:?}");
+    }
+}
+
 /// One of them starts from a holder that was rebased while the region had writes that are now lost.
 /// Those had crowded more names out of the region's table.
 #[test]

@@ -9,7 +9,6 @@
 //! A snapshot that release 0.3.0 made also has writes that were not yet folded. While those are the
 //! holder's too, it goes on from that very table. Otherwise it undoes them.
 
-use std::cmp::min_by_key;
 use std::time::Duration;
 
 use bytes::{Buf, Bytes};
@@ -45,6 +44,8 @@ pub struct DedupSnapshotBuilder {
     locator: Option<WriteLocator>,
     ids_kept_for: Duration,
     pub through: BatchNumber,
+    /// The finished snapshot lacks the position of a write, whose run this replica missed.
+    pub has_gaps: bool,
 }
 
 impl DedupSnapshotBuilder {
@@ -58,7 +59,8 @@ impl DedupSnapshotBuilder {
         }
         let compared = Some(StripeState { length: state.folded, ..StripeState::default() });
         let end = (through <= state.folded.batches).then_some(state.folded);
-        Some(Self { state, compared, end, unread, locator: None, ids_kept_for, through })
+        let (locator, has_gaps) = (None, false);
+        Some(Self { state, compared, end, unread, locator, ids_kept_for, through, has_gaps })
     }
 
     /// For a checkpoint of the replica's own committed batches, which ends no later than `through`.
@@ -143,10 +145,12 @@ impl DedupSnapshotBuilder {
         let locator = self.locator.get_or_insert_with(|| {
             let mut locator = WriteLocator::default();
             runs.for_each(|run| locator.learn(run));
-            locator.placed = min_by_key(locator.placed, self.state.folded, |it| it.batches);
+            locator.placed = self.state.folded;
             locator
         });
-        Some(self.state.save(locator, bytes)?.encoded)
+        let saved = self.state.save(locator, bytes)?;
+        self.has_gaps = saved.has_gaps;
+        Some(saved.encoded)
     }
 }
 
