@@ -48,3 +48,5 @@ A smaller number would make shorter turns, but the two threads would then have t
 
 The bound on [writes in flight](flight-time.md) refused 2,258 writes a second in the same run. It counted what a write has beyond 256 bytes, so it held back the larger ordinary writes while the smaller ones passed.
 It now leaves out writes of up to a kilobyte.
+
+With all three changes, and more gateways than in the first run, 99 real machines acked about 99.9% of the peak's updates through pauses and kills, and 90% at twice the peak. That was one run, so it does not say what each change gained.

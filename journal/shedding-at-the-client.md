@@ -66,6 +66,32 @@ In the same trace, west's gateways took half as much as east's, and shed transac
 
 On 27 noisy nodes the sixth row's controller acked every update. Callers over HTTP were not measured, since the benchmark has none.
 
+## The start of a burst
+
+On a quiet machine the same trial passed with timeouts of 5 s and 1 s. With 300 ms it lost most of its first three seconds. A trace showed the backlog gone after 0.9 s, and the allowance then taking 2.4 s to climb from what had been served before the burst.
+So the first rise is now 30% a round. And a burst is now told from a stall by what arrives, so shedding begins in the second round of a queue, where it began in the third.
+
+| served, % | efe6a0d6 | 20974381, which has other work too |
+|---|---|---|
+| 5 s | 106; 104; 108 | 102; 114; 115 |
+| 1 s | 113; 107; 99; 104; 105; 107 | 105; 97; 103 |
+| 300 ms | 94; **77**; 86; **77**; 93; 93 | 98; **72**; 103 |
+| its third second | 65; 55; 48; 37; 69; 55 | 109; 83; 120 |
+| 5 s, with a quarter of the clients on HTTP | | 105; 77; 86 |
+
+The builds were not run alternately, and up to four trials shared the machine, on separate cores. **The run at 72% was low throughout, and was not traced.** In an earlier trace west's gateways were cut to their floor,
+since their writes take three quarters of 300 ms by distance alone. With every client on HTTP, the ramp's run did not end within its 45 s of grace, in four tries of four. That was not traced either.
+
+| simulated: the worst 3 s, by seed | deaf callers | listening |
+|---|---|---|
+| before | 81; 74 after an unrelated change redrew it | 83; 84 |
+| a quick rise from the first round of shedding | 74 | 81 |
+| only after the first queue; a burst begins at a quarter of the target | 79, 82, 84 | 91, 91, 93 |
+| at a sixth | 84, 85, 84, 84, 86, 82 | 89 |
+| **and not from idle, nor while most is served** | 85 | 88 |
+
+The row before the last shed 1.5% of the noisy fleet's writes, as its load began. The thresholds were chosen on these stories. Over a burst of 12 s, deaf callers' worst 3 s are still 79%.
+
 ## What could not be deleted
 
 | without | what happened in the simulator |
