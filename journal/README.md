@@ -176,6 +176,7 @@ Triples are east / central / west, in ms. The least that physics allows a commit
 - [cells](cells.md): three workers to a stripe, and only as many gateways as the load needs. *It supersedes the ring.*
 - [fewer-turns-together](fewer-turns-together.md): what cells, threads by load and the cadence gained on one machine, and why that is far from half.
 - [rounds-by-load](rounds-by-load.md): a busy thread's rounds grow to 2 ms; what the tail on one machine was; and the distance from the roofline. *No thread of a node was full.*
+- [the-third-edition-timed](the-third-edition-timed.md): the ordinary build against 0.3.0 on a new seed and on a noisy fleet, and which aims it misses. *Its figures supersede those of rounds-by-load.*
 - [congestion-control](congestion-control.md): BBR stalls every long link once in ten seconds.
 - [receive-window](receive-window.md): a long link is ready before its load comes.
 - [transport-and-threads](transport-and-threads.md): a task for each role and link. *Beyond one core, superseded by seats-and-rounds.*
