@@ -241,7 +241,7 @@ mod tests {
     }
 
     #[test]
-    fn so_it_is_for_a_reader_that_cannot_wait() {
+    fn the_next_chunk_is_loaded_for_a_reader_that_cannot_wait() {
         let (disk, reader) = hosted();
         assert!(!reader.load(Index(1)..=Index(20)));
         for first in (1..=20).map(Index) {

@@ -86,7 +86,7 @@ fn chains_commit_nearly_all_of_a_storm_even_while_callers_vanish() {
 }
 
 #[test]
-fn so_do_those_of_callers_who_rehearse() {
+fn chains_of_callers_who_rehearse_commit_nearly_all_of_a_storm() {
     assert_nearly_all_commit(chained(5, true));
 }
 

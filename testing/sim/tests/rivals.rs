@@ -105,7 +105,7 @@ fn chains_starve_no_region_whether_it_is_distant_or_its_callers_accept_no_pendin
 }
 
 #[test]
-fn nor_do_chains_whose_links_are_made_side_by_side() {
+fn chains_whose_links_are_made_side_by_side_starve_no_region() {
     use Claim::{Holder, HolderInLine};
     assert_shares(0.2, [HolderInLine, HolderInLine, Holder], None);
     assert_shares(0.2, [Holder, Holder, HolderInLine], None);

@@ -146,7 +146,7 @@ fn nor_while_a_lost_batch_could_yet_arrive() {
 
 /// The sequencer does not hear of the batch, so the lost branch has no block.
 #[test]
-fn nor_while_a_lost_batch_that_was_never_sealed_could_yet_arrive() {
+fn a_region_acks_nothing_while_an_unsealed_lost_batch_could_yet_arrive() {
     lose_a_batch_in_flight(|it| matches!(it, Message::StripeReport(_)));
 }
 
