@@ -259,4 +259,4 @@ Triples are east / central / west, in ms. The least that physics allows a commit
 ## Bugs
 
 Each file in [bugs/](bugs/) says how a bug showed, what caused it, how it was fixed, which test shows it and what that cost.
-[The known issues](../docs/known-issues.md) lists those that are open, and [cost-of-the-fixes](cost-of-the-fixes.md) adds up the costs.
+[The known issues](../docs/internals/open-bugs.md) lists those that are open, and [cost-of-the-fixes](cost-of-the-fixes.md) adds up the costs.

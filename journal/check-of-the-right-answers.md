@@ -84,7 +84,7 @@ The machine had 32 cores, and a sweep of seeds ran beside it at idle priority. T
 |---|---|
 | 1-7, 10-18, 20, 22 | Held. |
 | 8, 9 | Held. Not checked: resends more than nine minutes old. |
-| 19 | Held, apart from its exceptions. With dates stepping, the worst stall was 2.7 s, counted from a region's last jump. The [known issues](../docs/known-issues.md) that miss it were not aimed at, and are still open. |
+| 19 | Held, apart from its exceptions. With dates stepping, the worst stall was 2.7 s, counted from a region's last jump. The [known issues](../docs/internals/open-bugs.md) that miss it were not aimed at, and are still open. |
 | 21 | Held for a crowd on one attribute. Not checked at size. |
 | 23 | Held for bad input and quotas. Not checked: a bystander's second in a flood. |
 | 28 | Held. Not checked: the 250 ms while one region's dates are wrong. |

@@ -58,7 +58,7 @@ There was no time for three runs of the outside audit, three of the four secured
 
 ### What the known issues break
 
-The runs mostly did not aim at [the known issues](../docs/known-issues.md). Each breaks one or more of the promises beside it, as the list words them. Some need more faults than the top of this page allows.
+The runs mostly did not aim at [the known issues](../docs/internals/open-bugs.md). Each breaks one or more of the promises beside it, as the list words them. Some need more faults than the top of this page allows.
 
 | promises | known issues |
 |---|---|

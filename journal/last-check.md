@@ -10,7 +10,7 @@ The record had 1.5 million calls, and 3 million of the benchmark's answers, thro
 | promises | result |
 |---|---|
 | 1-18 | Held, with full and bad disks, skewed snapshots, narrow links and emulated power loss, and through gRPC, the three libraries, PostgreSQL and S3. |
-| 19 | **Broken** on starved cores: three runs of 4e6a38e6 had stalls of up to 5.3 s, where 3.6 are allowed. It held in every run of the two commits above, at lower loads. No region needed an operator without cause. The simulator breaks it in [several known cases](../docs/known-issues.md). |
+| 19 | **Broken** on starved cores: three runs of 4e6a38e6 had stalls of up to 5.3 s, where 3.6 are allowed. It held in every run of the two commits above, at lower loads. No region needed an operator without cause. The simulator breaks it in [several known cases](../docs/internals/open-bugs.md). |
 | 20 | Held at a light load, beside paused stores and full disks. Not checked beyond that. |
 | 21 | Held for a crowd on one attribute, and for a burst of three times the load. Not checked with short timeouts, where it is known to be missed. |
 | 22 | Held, with old and empty disks, wrong dates, and clocks that leap or race. |

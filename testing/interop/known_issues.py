@@ -1,4 +1,4 @@
-"""Marks the test of a bug that `docs/known-issues.md` lists."""
+"""Marks the test of a bug that `docs/internals/open-bugs.md` lists."""
 
 import pytest
 
