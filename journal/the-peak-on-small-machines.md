@@ -20,7 +20,19 @@ Transactions kept their rate: 6,736 of 4.6 million cold ones failed. Of the hot 
 **The gateways' machines were full, and the workers were not.** A region has eight ordinary gateways, each alone on a machine. One served about 13,000 calls a second, where 15,000 were due.
 It took 0.57 of a core, its packets took 0.83, and its host took 0.43. Workers were 0.85 of a core busy. The gateways shed writes, as they should, and nothing collapsed.
 
-The planner charges a call 22 µs, which is what the gateway's own thread spends. Its connections' threads spend about as much again. With 40 µs it advises 147 machines, with twelve ordinary gateways in a region. That has not been run.
-Until the costs are refitted, pass `gateway_call_us = 40` in `--costs` for machines of one or two cores.
+The planner charges a call 22 µs, which is what the gateway's own thread spends. Its connections' threads spend about as much again.
 
-Machines of one core were not run. A hub's machine was 1.3 cores busy here, so one core cannot carry a hub at the peak, although the planner allows it.
+Machines of one core were not run. A hub's machine was 1.3 cores busy here, so one core cannot carry a hub at the peak, although the planner allowed it.
+
+## What the planner does now
+A region of two-core machines needs nine ordinary gateways at 13,000 calls a second each, and more when some hosts are slow. These are the plans for the peak under each remedy.
+
+| remedy | machines of two cores, and a region's ordinary gateways | machines of four cores and 200 GiB |
+|---|---|---|
+| none | 135 and 8 | 63 |
+| a call costs the gateway's own thread 40 µs | 147 and 12 | more, as on eight cores, where nothing had been short |
+| a call costs other threads 18 µs more | 138 and 9, which is still too few | 72 |
+| **a gateway and its packets take at most half of a machine** | 144 and 12 | 63 |
+
+The last is kept, because it changes only the plans that were wrong. **The 144 machines have not been run.**
+A hub is also charged one packet's cost for each transaction, which is the one core that its machine spent outside the node. So `init` now warns of a hub on one core at the peak, and expects 1.5 busy cores there.

@@ -14,8 +14,8 @@ use meridian_model::cluster::{RoleName, Shards};
 use meridian_model::{Bucket, Shard, StoreKind, Stripe};
 
 use crate::machines::Machines;
-use crate::shortage::BUSIEST_THREAD;
-use crate::{Assignment, MachineSize, PlanInput, Resource, RoleCounts, RoleKind};
+use crate::shortage::{BUSIEST_CORES, BUSIEST_THREAD};
+use crate::{Assignment, Demand, MachineSize, PlanInput, Resource, RoleCounts, RoleKind};
 
 /// The interval between folds grows with the number of machines that a hub sends each fold to. So a
 /// region has no more cells than this, and no more gateways for transactions.
@@ -113,8 +113,14 @@ impl<'a> Layout<'a> {
 
     /// Several cells reserve a few gateways for transactions, so that each frame to a hub or a store
     /// carries more of them. A machine runs one gateway at most.
+    ///
+    /// A gateway and its packets leave half of a machine idle, for the clients of slower machines.
     fn with_gateways(&self, mut shape: RoleCounts, least: MachineSize) -> RoleCounts {
-        let is_too_large = |shape, kind| self.overload(shape, kind, least) > 1.0;
+        let is_too_large = |shape, kind| {
+            let Demand { cores, network, .. } = self.input.demand(shape, kind);
+            self.overload(shape, kind, least) > 1.0
+                || cores + network > BUSIEST_CORES * f64::from(least.cores)
+        };
         let workers = self.workers as u16;
         shape.ordinary = self.cell_size() as u16;
         if self.cells() > 1 && workers >= 2 * FEWEST_OF_A_KIND {

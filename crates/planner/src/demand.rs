@@ -128,7 +128,11 @@ impl PlanInput {
     }
 
     /// Every call and every read is taken to be one packet each way, as it is where none share one.
+    /// A hub's machine was measured to spend as much as one packet costs on each transaction.
     fn packets(&self, shape: RoleCounts, role: RoleKind) -> f64 {
+        if role == RoleKind::Hub {
+            return self.load.transactions;
+        }
         2.0 * self.calls_and_reads(shape, role).iter().sum::<f64>()
     }
 

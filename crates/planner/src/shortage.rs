@@ -7,7 +7,7 @@ use crate::{Assignment, ExpectedLoad, RoleKind};
 
 /// Tail latency rises well before a CPU is saturated. The idle half also absorbs bursts, and catch-up
 /// after a partition. The machine's work on packets may take some of it.
-const BUSIEST_CORES: f64 = 0.5;
+pub(crate) const BUSIEST_CORES: f64 = 0.5;
 const BUSIEST_CORES_WITH_PACKETS: f64 = 0.75;
 /// The highest utilization of a role's own thread by its work. The thread also has its fixed
 /// overhead, and must be able to catch up at several times its usual rate.

@@ -109,7 +109,10 @@ fn the_machines_that_it_asks_for_are_enough_and_one_fewer_are_short_or_feed_a_st
     for (cores, disk_gb) in [(8, 200), (4, 22), (2, 8), (1, 22)] {
         let (input, size) = (PlanInput::new(ExpectedLoad::PEAK), MachineSize { cores, disk_gb });
         let plan = plan_for_size(ClusterId(1), &input, &REGIONS, size).unwrap();
-        assert_eq!(short_of(&plan), []);
+        let mut others =
+            plan.assignments.iter().filter(|it| it.roles != [(RoleName::Hub, RoleKind::Hub)]);
+        assert!(others.all(|it| Resource::ALL.iter().all(|of| it.utilization(*of) <= 1.0)));
+        assert_eq!(plan.shortages.is_empty(), cores > 1, "a hub needs two cores at the peak");
         assert!(plan.shape.stripes <= 16);
         let input = PlanInput { spread: true, copies: Some(plan.shape.copies), ..input };
         let fewer = vec![vec![size; plan.assignments.len() / 3 - 1]; 3];
@@ -227,6 +230,15 @@ fn gateways_of_the_peak_have_room_for_the_clients_of_a_third_of_them() {
     let (input, size) = (PlanInput::new(ExpectedLoad::PEAK), MachineSize { cores: 4, disk_gb: 22 });
     let shape = plan_for_size(ClusterId(1), &input, &REGIONS, size).unwrap().shape;
     assert!(input.demand(shape, RoleKind::Gateway).gateway_thread * 1.5 <= 0.45);
+}
+
+/// On crowded hosts, such a machine has served 13,000 calls a second.
+#[test]
+fn gateways_on_machines_of_two_cores_have_room_for_a_quarter_more_than_the_peak() {
+    let (load, size) = (ExpectedLoad::PEAK, MachineSize { cores: 2, disk_gb: 22 });
+    let shape = plan_for_size(ClusterId(1), &PlanInput::new(load), &REGIONS, size).unwrap().shape;
+    let calls = (load.writes() + load.gets) / REGIONS.len() as f64;
+    assert!(f64::from(shape.ordinary) * 13_000.0 >= 1.25 * calls, "{shape:?}");
 }
 
 #[test]
