@@ -11,3 +11,7 @@ mod replay;
 mod rivals;
 mod seeds;
 mod stalls;
+
+/// The system's allocator takes a tenth of a simulation's time.
+#[global_allocator]
+static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
