@@ -104,3 +104,7 @@ These are the nodes' cores. The floor is the earlier estimate from profiles, and
 
 The second peak costs 45 cores, and adds no frames. So about 34 of the first 79 are the fixed cost of rounds on 99 machines. That overstates it a little, since not all of the second peak was served. Most of it is in the stripes and key-value stores, which took only a third more.
 The disks are what make the machines so many. Fewer and larger ones, or slower rounds in followers, are the next things to try.
+
+## The third run
+**The question.** The second run had a twentieth of the shipments and destroyed nothing. Does the mended build also ack 99.9% of the peak over all 420 million, while machines are paused, killed and destroyed?
+And what share of hot transactions commits within a second when no burst is counted? The data needs all 99 machines' disks, so no smaller cluster can answer. Twice the peak is left out, since the easier run has already missed it.
