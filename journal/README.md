@@ -246,6 +246,7 @@ Triples are east / central / west, in ms. The least that physics allows a commit
 - [open-leads](open-leads.md): suspected bugs that have not been tried.
 - [leads-settled](leads-settled.md): the verdict on each lead and caveat that was followed.
 - [last-check](last-check.md): the independent check of 0.2.0.
+- [a-newcomers-trial](a-newcomers-trial.md): the manual, followed by a reader who knew nothing else.
 - [check-of-8719f2d3](check-of-8719f2d3.md), and then [check-of-966f095c](check-of-966f095c.md): two later independent checks.
 - [check-of-the-third-edition](check-of-the-third-edition.md): the latest, of the upgrade, times, deletions and backups.
 - [check-of-the-libraries](check-of-the-libraries.md): the independent check of the Java client, saved ids and Python's connections.

@@ -49,7 +49,7 @@ So dividing the gateway cost 1 to 2% by itself, in copies of the permit and the 
 
 ## What was left: memory is still charged twice
 
-The front end charges a call's bytes, 2 KiB more, and its unsent answer to one pool. The role charges the same bytes, and what the call fetches, to [another](../crates/roles/src/gateway/admission/memory.rs) of the same size.
+The front end charges a call's bytes, 2 KiB more, and its unsent answer to one pool. The role charges the same bytes, and what the call fetches, to another of the same size.
 No way to charge it once keeps both the limits and the behaviour. None of these was built or measured:
 
 | option | what it changes |
