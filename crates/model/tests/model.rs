@@ -2,8 +2,9 @@ use meridian_model::api::{Ack, Call, Code};
 use meridian_model::cluster::{ClusterFile, RoleName};
 use meridian_model::query::Search;
 use meridian_model::{
-    Attributes, Bookmark, Bucket, Buckets, Changes, Cluster, ClusterId, Condition, Field, Position,
-    Region, SealedBlock, StoreKind, Test, Transaction, ValueRef, codec, limits,
+    AsOf, Attributes, Bookmark, Bucket, Buckets, Changes, Cluster, ClusterId, Condition, Field,
+    Mark, Position, Precedence, Region, SealedBlock, StoreKind, Test, Transaction, ValueRef, codec,
+    limits,
 };
 use proptest::prelude::*;
 
@@ -123,21 +124,31 @@ fn conditions_count_the_writes_before_them_in_order_and_outside_groups() {
     assert!(!is_valid(vec![Condition::Any(vec![after(1)])]));
 }
 
-fn changes_one_by_one(mut bytes: &[u8]) -> Option<Vec<(&str, Option<ValueRef<'_>>)>> {
+type Change<'a> = (&'a str, Option<ValueRef<'a>>);
+
+/// A marked write begins with an empty name, a tag and the mark.
+fn changes_one_by_one(bytes: &[u8]) -> Option<(Precedence, Vec<Change<'_>>)> {
+    let (precedence, mut bytes) = match postcard::take_from_bytes::<(u8, u8, u64)>(bytes) {
+        Ok(((0, 2 | 4, mark), rest)) => (Precedence::Yields(Mark::new(mark)?), rest),
+        Ok(((0, 3, mark), rest)) => (Precedence::Overrides(Mark::new(mark)?), rest),
+        _ => (Precedence::Unmarked, bytes),
+    };
     let mut changes = Vec::new();
     while !bytes.is_empty() {
         let change;
         (change, bytes) = postcard::take_from_bytes(bytes).ok()?;
         changes.push(change);
     }
-    Some(changes)
+    Some((precedence, changes))
 }
 
 proptest! {
-    #![proptest_config(ProptestConfig::with_cases(4_000))]
+    // Half of the cases have a mark.
+    #![proptest_config(ProptestConfig::with_cases(8_000))]
 
     #[test]
     fn changes_are_written_and_read_as_the_codec_would_even_when_damaged(
+        header in prop::option::of((2..=4u8, prop_oneof![1..300u64, 1..=Mark::MAX, Just(Mark::MAX)])),
         pairs in prop::collection::vec(("[aé]{0,3}", 0..10u8, "[a€\\x00\\x01]{0,3}|a{126,130}"), 0..5),
         damage in prop::option::of((any::<prop::sample::Index>(), 0..5u8)),
     ) {
@@ -150,8 +161,16 @@ proptest! {
             9 => Some(ValueRef::Bytes(str::as_bytes(text))),
             _ => Some(ValueRef::String(text)),
         };
-        let changes: Changes = pairs.iter().map(|(name, kind, text)| (name, value(*kind, text))).collect();
+        let mut changes: Changes = pairs.iter().map(|(name, kind, text)| (name, value(*kind, text))).collect();
         let mut bytes = Vec::new();
+        if let Some((tag, number)) = header {
+            codec::encode_into(&(0_u8, tag, number), &mut bytes);
+            let mark = Mark::new(number).unwrap();
+            changes = match tag {
+                3 => changes.with_precedence(Precedence::Overrides(mark)),
+                _ => changes.with_as_of(AsOf { mark, is_time: tag == 4 }),
+            };
+        }
         for (name, kind, text) in &pairs {
             meridian_model::codec::encode_into(&(name, value(*kind, text)), &mut bytes);
         }
@@ -170,7 +189,7 @@ proptest! {
             prop_assert_eq!(format!("{:?}", Vec::from_iter(split)), format!("{:?}", Vec::from_iter(whole)));
         }
         // As text, since damage can make a float that is not equal to itself.
-        let read = format!("{:?}", read.as_ref().map(|it| it.iter().collect::<Vec<_>>()));
+        let read = format!("{:?}", read.as_ref().map(|it| (it.precedence(), Vec::from_iter(it.iter()))));
         prop_assert_eq!(read, format!("{:?}", changes_one_by_one(&bytes)));
     }
 }
