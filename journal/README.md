@@ -77,6 +77,7 @@ Triples are east / central / west, in ms. The least that physics allows a commit
 - [a-merge-on-busy-machines](a-merge-on-busy-machines.md): late threads held shipping and the stores back; a lower ceiling does not save the tail.
 - [the-cut-on-the-advised-cluster](the-cut-on-the-advised-cluster.md): the ten-minute cut on 99 machines, and why its merge did not yield.
 - [a-hub-that-lags](a-hub-that-lags.md): a returning hub replays only the last seconds, and several folds in a turn.
+- [spare-names](spare-names.md): a client with a request in doubt goes on under another name, so that the awaited outcome is not crowded out.
 - [ids-that-never-ran](ids-that-never-ran.md): the dedup table records which ids it has dropped, so the others can still run.
 - [a-backlog-by-live-calls](a-backlog-by-live-calls.md): a merge yields to live calls' queues, and not to the slowest machine; why gateways forward nothing.
 - [election-rules](election-rules.md): a sweep without each special rule.

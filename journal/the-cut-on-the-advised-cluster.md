@@ -45,4 +45,5 @@ Gateways answered `too_old` to 12,800 plain writes, all at the heal and, as far 
 A dedup table was at its limit of borrowed room each time: 45 MB at one of east's stripes, where central's had 5, and 47 MB at the hubs.
 
 We infer the rest. The benchmark resends nothing until a fault is over, even in a region that the fault has not touched. While one id is unsettled, a table keeps all of that client's later outcomes.
-When it runs short it drops the oldest, which is the one that the client still needs. A client should be able to say which ids it awaits, so that the others can go first. That is not built.
+When it runs short it drops the oldest, which is the one that the client still needs. A client should be able to say which ids it awaits, so that the others can go first.
+[A later entry](spare-names.md) confirms this, and has the fix.

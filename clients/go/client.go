@@ -128,6 +128,10 @@ func (c *Client) addRegion(addresses []string, hasTLS bool) error {
 func (c *Client) Close() { c.http.CloseIdleConnections() }
 
 // Name is the Client in its requests' ids.
+//
+// While a [Request] has been kept unanswered for over 5 seconds, later ones may go under a spare
+// name, so that the cluster can forget them and remember that one. A spare name differs only in its
+// last two characters, which are ".1" to ".f".
 func (c *Client) Name() string { return c.name }
 
 // SetToken replaces the token for later calls. The client keeps its ids and its bookmark.

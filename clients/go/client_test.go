@@ -12,6 +12,7 @@ import (
 	"net/http"
 	"net/http/httptest"
 	"reflect"
+	"slices"
 	"sync"
 	"testing"
 	"time"
@@ -100,7 +101,7 @@ func TestWhatJSONWouldChangeIsRefusedUnsent(t *testing.T) {
 		_, err := client.Write(t.Context(), update)
 		expectError(t, err, ErrInvalid)
 	}
-	expect(t, len(sent())+len(client.sequences.open), 0)
+	expect(t, len(sent())+len(slices.Concat(client.sequences.open[:]...)), 0)
 }
 
 func TestATokenNeedsTLS(t *testing.T) {
@@ -160,7 +161,7 @@ func TestAWriteWithARegionalAckCanBeSentAgain(t *testing.T) {
 }
 
 func TestALabelThatBeginsWithItsHolderIsFoundInTheStream(t *testing.T) {
-	sent := call{client: &Client{name: "depots:7"}, holder: "depots"}
+	sent := call{ownName: "depots:7", holder: "depots"}
 	for name, isOurs := range map[string]bool{"depots:7": true, "depots:depots:7": true, "7": false} {
 		expect(t, sent.isFrom(name), isOurs)
 	}

@@ -62,7 +62,7 @@ func TestGoroutinesShareAClientAndReadTheirOwnWrites(t *testing.T) {
 	}
 	group.Wait()
 	expect(t, slices.Collect(maps.Values(must(client.Get(ctx, own)))), slices.Repeat([]any{int64(5)}, 8))
-	expect(t, strings.Count(client.Bookmark(), ",")+len(client.sequences.open), 0)
+	expect(t, strings.Count(client.Bookmark(), ",")+len(slices.Concat(client.sequences.open[:]...)), 0)
 }
 
 func TestListingsAndSnapshotsGiveAllThatWasWritten(t *testing.T) {

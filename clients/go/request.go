@@ -15,7 +15,7 @@ import (
 // once. One goroutine may use it at a time.
 //
 // Until it is answered or collected, the cluster is asked to remember its outcome and those of the
-// client's later requests. So do not keep one for longer than you might send it.
+// later requests under the same [Client.Name]. So do not keep one for longer than you might send it.
 type Request[T any] struct {
 	call   *call
 	result func() (T, error)
@@ -61,7 +61,8 @@ type call struct {
 	reply any
 	// parts has one for a write or a transaction, one for each of many writes, and none for a query.
 	parts []*part
-	// first is the sequence that the client reserved for it.
+	// ownName and first are the name and the sequence that the client reserved for it.
+	ownName             string
 	first, settledBelow uint64
 	// givenName is set if the caller chose its ids, so that another process may have sent it.
 	givenName string
@@ -101,7 +102,7 @@ func (p *part) takesNewStamp() bool { return !p.mayHaveRun && !p.keepsStamp }
 
 // withIDs numbers the parts.
 func (c *call) withIDs() *call {
-	c.first, c.settledBelow = c.client.sequences.reserve(len(c.parts))
+	c.ownName, c.first, c.settledBelow = c.client.sequences.reserve(c.client.name, len(c.parts), time.Now())
 	for at, it := range c.parts {
 		it.sequence = c.first + uint64(at)
 	}
@@ -110,7 +111,7 @@ func (c *call) withIDs() *call {
 }
 
 // name is the client in its ids.
-func (c *call) name() string { return cmp.Or(c.givenName, c.client.name) }
+func (c *call) name() string { return cmp.Or(c.givenName, c.ownName) }
 
 func (c *call) release() { c.client.sequences.release(c.first) }
 

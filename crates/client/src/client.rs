@@ -13,9 +13,9 @@ use tokio::time::timeout;
 
 use crate::calls::wrong_reply;
 use crate::hedge::Hedger;
+use crate::ids::IdAllocator;
 use crate::link::Access;
 use crate::pending_values::hide_assumption;
-use crate::prepared::IdAllocator;
 use crate::routes::RegionRoutes;
 use crate::{Config, Error, PreparedRequest, lock, resend, writes};
 
@@ -54,7 +54,7 @@ impl Client {
         let mut random = StdRng::try_from_rng(&mut SysRng).expect("the system has randomness");
         Alphanumeric.append_string(&mut random, &mut name, RANDOM_NAME_CHARS);
         let routes = RegionRoutes::new(config.regions, config.prefers_first, &config.access);
-        let ids = IdAllocator::new(name.into());
+        let ids = IdAllocator::new(&name);
         let (hedger, bookmark, stamp) = Default::default();
         let process = std::process::id();
         let shared = Arc::new(ClientShared { routes, hedger, ids, bookmark, stamp, process });
@@ -108,8 +108,12 @@ impl Client {
     }
 
     /// The `client` part of its requests' ids, which subscribers see.
+    ///
+    /// While a [prepared request](PreparedRequest) has been kept for over 5 seconds, later ones may
+    /// go under a spare name, so that the cluster can forget them and remember that one. A spare
+    /// name differs only in its last two characters, which are `.1` to `.f`.
     pub fn name(&self) -> &str {
-        &self.shared.ids.client
+        self.shared.ids.usual_name()
     }
 
     /// A token for everything that this client has written or read, or `None` before its first

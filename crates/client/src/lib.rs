@@ -87,6 +87,7 @@ mod error;
 mod forgotten;
 mod hedge;
 mod hold;
+mod ids;
 mod link;
 mod own_writes;
 mod pages;

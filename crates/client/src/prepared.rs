@@ -1,22 +1,22 @@
 //! A request, with all that must be remembered to resend it safely.
 
-use std::sync::{Arc, Mutex};
+use std::sync::Arc;
 use std::time::{Duration, SystemTime};
 
 use meridian_model::api::{Call, CallRequest, Code, Error, IdempotencyKey, in_another_region};
 use meridian_model::shedding::Stage;
-use meridian_model::{Bookmark, Key, Position, Region, RequestId, Stamp, limits};
+use meridian_model::{Bookmark, Position, Region, RequestId, Stamp, limits};
 
+use crate::ids::{IdAllocator, SequenceGuard};
 use crate::link::IdScope;
-use crate::lock;
 
 /// A request with its idempotency key. However often it is [sent](crate::Client::send), it takes
 /// effect at most once.
 ///
 /// It is made by [`Client::prepare`](crate::Client::prepare), or from a [`CallRequest`], which is
 /// then sent exactly as it is. Until a prepared request is dropped, the cluster is asked to
-/// remember its outcome and those of the client's later requests. So drop it once you will not send
-/// it again.
+/// remember its outcome, and those of the later requests under the same [name](crate::Client::name).
+/// So drop it once you will not send it again.
 #[derive(Debug)]
 pub struct PreparedRequest {
     pub(crate) request: CallRequest,
@@ -122,7 +122,7 @@ impl PreparedRequest {
 
     /// The client may have had to forget the bookmark that the first send had.
     pub(crate) fn is_resend_with_bookmark_of(&self, client: &Arc<IdAllocator>) -> bool {
-        let is_its_own = self._guard.as_ref().is_some_and(|it| Arc::ptr_eq(&it.ids, client));
+        let is_its_own = self._guard.as_ref().is_some_and(|it| it.is_from(client));
         self.sends > 0 && self.has_clients_bookmark && is_its_own
     }
 
@@ -223,65 +223,5 @@ impl PreparedRequest {
     pub fn with_bookmark(mut self, bookmark: Option<Bookmark>) -> Self {
         (self.request.bookmark, self.has_clients_bookmark) = (bookmark, false);
         self
-    }
-}
-
-/// Hands out one client's ids, and knows which of them may still be resent.
-#[derive(Debug)]
-pub(crate) struct IdAllocator {
-    pub client: Key,
-    sequences: Mutex<Sequences>,
-}
-
-#[derive(Debug, Default)]
-struct Sequences {
-    last: u64,
-    /// The first sequence of each request that may still be sent, in order.
-    unsettled: Vec<u64>,
-}
-
-/// While it lives, `settled_below` stays at or below its sequence, so the cluster remembers it.
-#[derive(Debug)]
-pub(crate) struct SequenceGuard {
-    ids: Arc<IdAllocator>,
-    sequence: u64,
-}
-
-impl SequenceGuard {
-    fn covers(&self, id: &RequestId) -> bool {
-        self.ids.client == id.client && id.sequence >= self.sequence
-    }
-}
-
-impl IdAllocator {
-    pub(crate) fn new(client: Key) -> Arc<Self> {
-        Arc::new(Self { client, sequences: Mutex::default() })
-    }
-
-    /// Fills in the keys that are missing. Returns `None` if none was.
-    pub(crate) fn assign<'a>(
-        self: &Arc<Self>,
-        keys: impl IntoIterator<Item = &'a mut Option<IdempotencyKey>>,
-    ) -> Option<SequenceGuard> {
-        let mut sequences = lock(&self.sequences);
-        let first = sequences.last + 1;
-        let settled_below = sequences.unsettled.first().copied().unwrap_or(first);
-        for key in keys.into_iter().filter(|key| key.is_none()) {
-            sequences.last += 1;
-            let id = RequestId { client: self.client.clone(), sequence: sequences.last };
-            *key = Some(IdempotencyKey::new(id, settled_below));
-        }
-        (sequences.last >= first).then(|| {
-            sequences.unsettled.push(first);
-            SequenceGuard { ids: self.clone(), sequence: first }
-        })
-    }
-}
-
-impl Drop for SequenceGuard {
-    fn drop(&mut self) {
-        let unsettled = &mut lock(&self.ids.sequences).unsettled;
-        unsettled
-            .remove(unsettled.binary_search(&self.sequence).expect("only its guard removes it"));
     }
 }

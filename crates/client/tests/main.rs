@@ -6,3 +6,4 @@ mod hedge;
 mod resend;
 mod shedding;
 mod slow_links;
+mod spare_names;

@@ -168,7 +168,12 @@ class Core(Generic[AnyConnections]):
 
     @property
     def name(self) -> str:
-        """The `client` in its requests' ids. A forked child has another."""
+        """The `client` in its requests' ids. A forked child has another.
+
+        While a prepared request has been kept unanswered for over 5 seconds, later ones may go
+        under a spare name, so that the cluster can forget them and remember that one. A spare name
+        differs only in its last two characters, which are `.1` to `.f`.
+        """
         return self._session.name
 
     @property

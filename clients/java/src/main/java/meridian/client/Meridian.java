@@ -296,7 +296,13 @@ public final class Meridian implements AutoCloseable {
     return new Watch(session, filter, start, timeout);
   }
 
-  /** The client's name in its requests' ids. No other client has it. */
+  /**
+   * The client's name in its requests' ids. No other client has it.
+   *
+   * <p>While a {@link Request} has been kept unanswered for over 5 seconds, later ones may go under
+   * a spare name, so that the cluster can forget them and remember that one. A spare name differs
+   * only in its last two characters, which are {@code .1} to {@code .f}.
+   */
   public String name() {
     return session.name;
   }

@@ -38,8 +38,8 @@ public final class Request<T> {
     this.timeout = timeout;
     if (id == null) {
       Sequences sequences = session.sequences;
-      Sequences.Reserved reserved = sequences.reserve(call.parts.size());
-      call.number(session.name, reserved.first(), reserved.settledBelow());
+      Sequences.Reserved reserved = sequences.reserve(call.parts.size(), System.nanoTime());
+      call.number(reserved.name(), reserved.first(), reserved.settledBelow());
       reservation = CLEANER.register(this, () -> sequences.release(reserved.first()));
     } else {
       call.adopt(id);

@@ -25,7 +25,7 @@ final class Session implements AutoCloseable {
   final ConnectionPool pool;
   final Supervisor supervisor;
   final Semaphore permits = new Semaphore(MOST_CALLS_AT_ONCE, true);
-  final Sequences sequences = new Sequences();
+  final Sequences sequences;
   final Bookmarks bookmarks = new Bookmarks();
   private final boolean isPrivate;
   volatile Credentials credentials = Credentials.NONE;
@@ -34,6 +34,7 @@ final class Session implements AutoCloseable {
   /** The token may be null. */
   Session(String name, List<List<Address>> regions, SSLContext tls, String token) {
     this.name = name;
+    this.sequences = new Sequences(name);
     this.routes = regions.stream().map(Route::new).toList();
     this.isPrivate = regions.stream().flatMap(List::stream).allMatch(Address::isSecure);
     if (token != null) {
