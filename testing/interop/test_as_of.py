@@ -52,9 +52,9 @@ def test_a_follower_that_asks_has_the_winners(scene: Scene, own: str, option: st
 
 
 def test_a_follower_that_does_not_ask_fails(scene: Scene, own: str) -> None:
-    scene.set(own, n=0)
-    order: dict[str, Any] = {"entity": own, "writes": [write(own, 1, n=1)]}
     client = scene.client()
+    client.write(own, n=0)
+    order: dict[str, Any] = {"entity": own, "writes": [write(own, 1, n=1)]}
     assert failure(lambda: client.do("follow", marks=False, values=False, **order)) == "invalid"
 
 

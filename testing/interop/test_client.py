@@ -345,7 +345,8 @@ def test_a_read_left_over_from_a_run_cannot_choose_the_snapshot_that_checks_it(d
 
         class DelayedConnections(AsyncConnections):
             async def send(self, send):
-                body = send.write().decode()
+                # A request for the list of gateways, or a probe, has no body.
+                body = send.write().decode() if send.write else ""
                 answer = await super().send(send)
                 if "slow" in body and not held.is_set():
                     held.set()

@@ -101,6 +101,8 @@ def test_calls_that_would_be_refused_are_held_and_others_are_not(scene: Scene, o
     """Any further transaction that was sent would be lost, and so end as unknown."""
     script = Script(closed(100_000), then=lose_call)
     client = scene.client(scene.faulty(transact=script))
+    # A program's first call can be slow, and one that is sent at its deadline ends as unknown.
+    client.get(own)
     add = partial(client.transact, ["add", own, "n", 1], timeout=BRIEFLY)
     assert [failure(add, script), failure(add), failure(add)] == ["refused"] * 3
     assert len(script.calls) == 1

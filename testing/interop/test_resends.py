@@ -316,6 +316,8 @@ def test_a_resend_keeps_its_stamp_at_any_age_and_an_idle_client_fetches_a_new_on
 @pytest.mark.parametrize("call", ["write", "write_many"])
 def test_a_first_send_that_is_too_old_is_given_a_new_stamp(demo, own, call):
     def meddle(request, forward):
+        if request.command == "GET":
+            return forward()
         paths.append(request.path)
         if len(paths) != 2:
             return forward()

@@ -236,6 +236,9 @@ func (d *driver) follow(ctx context.Context, it order) (states []any, _ error) {
 		switch event := event.(type) {
 		case meridian.SnapshotPage:
 			values, marks = event.Entities[it.Entity], event.Marks[it.Entity]
+			if values == nil {
+				panic("the snapshot lacks the entity")
+			}
 			must(d.writeMany(ctx, it))
 		case meridian.Entry:
 			if write := event.Writes[0]; write.Values != nil {
