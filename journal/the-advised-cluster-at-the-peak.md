@@ -108,3 +108,33 @@ The disks are what make the machines so many. Fewer and larger ones, or slower r
 ## The third run
 **The question.** The second run had a twentieth of the shipments and destroyed nothing. Does the mended build also ack 99.9% of the peak over all 420 million, while machines are paused, killed and destroyed?
 And what share of hot transactions commits within a second when no burst is counted? The data needs all 99 machines' disks, so no smaller cluster can answer. Twice the peak is left out, since the easier run has already missed it.
+
+[The run](reports/advised-99-machines-all-data.json) was of 8b72c17b, for 320 s, with 27 machines for the generators.
+**It acked 99.98% of the updates, and committed 96.7% of the hot transactions within a second. None of 94 million answers was wrong, and every outcome was learned.**
+The hosts took 29 cores, which is half of what they took in the earlier runs, so part of the gain is luck. One worker in central had a disk that hung on and off from 80 s onwards, which nobody had planned.
+
+| seconds | what happened | calls that failed, of 390,000 a second | cold p50 | cold p99 | cores |
+|---|---|---|---|---|---|
+| 0 to 6 | a cold start | 18,709 | 507 / 124 / 164 | over 1% failed / 259 / 295 | 112 |
+| 6 to 50 | nothing | 48 | 147 / 99 / 150 | 271 / 152 / 266 | 101 |
+| 50 to 125 | the leading hub and a worker are each paused, and each killed | 180 | 126 / 102 / 160 | 227 / 153 / 342 | 97 |
+| 125 to 320 | a hub and a worker are destroyed, and made good | 5,798 | 138 / 102 / 158 | 295 / 157 / 385 | 104 |
+
+- **The aim for acks is met, and the one for hot transactions is missed by 0.3 of a point.** The busiest container took 182 commits a second.
+- **The aims for cost and waits are missed.** From 20 to 50 s the nodes took 94 cores, 307,000 frames and 724 MB a second. The cold p99 was 110 to 300 ms over the floor, where the aim is 60.
+- **The longest stall of a cold transaction** was 1.0 s when the leading hub was paused, 0.8 s at the kills, and 3.2 s when the worker was paused.
+- **The destroyed worker was made good in 194 s.** Two thirds of the failures of that period were in east, in the six seconds after the repair began. The express gateway that refused them shares its machine with the only other copy of the lost shards.
+- **Searches are the slowest calls at this size.** For the first 30 s the slowest index was 5 s behind, and 1% of all the run's searches failed. Later a region's mean was between 30 and 300 ms, and over a second in central while that disk hung.
+- **`verify` was not waited for,** since it takes nine minutes at this size. The nodes were stopped a minute into it, and the report's one error was reworded to say so. The 1.6 million entities that were read back were all right.
+
+| the nodes' cores, from 20 to 50 s | |
+|---|---|
+| stripes and key-value stores | 35 |
+| gateways and their connections | 26 |
+| queries' worker threads, mostly on searches | 18 |
+| indexes, archives, saves and compaction | 8 |
+| hubs | 5 |
+| log writers | 3 |
+| besides: the machines' own work, mostly on packets | 77 |
+
+The cluster cost 147 core-hours. The import was made first, and the start was chosen when it had ended, which saved four minutes of waiting.
