@@ -1,3 +1,4 @@
+import gc
 import secrets
 from contextlib import ExitStack
 
@@ -7,6 +8,12 @@ import pytest
 from harness import PATIENCE, Cluster, eventually
 from servers import S3, Postgres, Tables
 from tools import browser_page
+
+
+def pytest_collection_finish():
+    """A full collection of the modules' objects stops every proxy for a tenth of a second or more,
+    and a client may take that for a dead gateway."""
+    gc.freeze()
 
 
 @pytest.fixture(scope="session")

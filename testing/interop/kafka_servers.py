@@ -3,6 +3,7 @@
 import json
 import re
 import secrets
+import socket
 from collections.abc import Iterator
 from contextlib import ExitStack, contextmanager, suppress
 from pathlib import Path
@@ -145,11 +146,19 @@ class Kafka:
         output(*java("kafka.tools.StorageTool"), "format", "-t", "meridian", "-c", settings)
         command = [*java("kafka.Kafka", options), settings]
         self.broker = stack.enter_context(Process(command, folder / "broker.log"))
+        # A worker gives up if it has found no broker within a minute.
+        eventually("the broker listens", self.is_listening)
         self.workers = [
             stack.enter_context(Worker(self.address, folder / f"worker-{it}.log", options))
             for it in range(workers)
         ]
         self.call("GET", "/connectors")
+
+    def is_listening(self) -> bool:
+        assert self.broker.child.poll() is None, self.broker.log.read_text()
+        host, _, port = self.address.partition(":")
+        with socket.socket() as probe:
+            return probe.connect_ex((host, int(port))) == 0
 
     def call(self, method: str, path: str, body: Json | None = None) -> httpx.Response:
         """Its first answer that is neither a rebalance nor a start."""

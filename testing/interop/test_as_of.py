@@ -58,11 +58,16 @@ def test_a_follower_that_does_not_ask_fails(scene: Scene, own: str) -> None:
     assert failure(lambda: client.do("follow", marks=False, values=False, **order)) == "invalid"
 
 
+def is_invalid_at_once(scene: Scene, write: dict[str, Any]) -> bool:
+    """It goes alone. Another write's ack may be slow, and the resend would then leave doubt."""
+    return bool(scene.client().do("write_many", writes=[write]) == [None])
+
+
 def test_a_time_that_one_gateway_finds_too_far_ahead_ends_no_doubt(scene: Scene, own: str) -> None:
     """The first send may have gone to a gateway whose clock is ahead."""
     ahead = (datetime.now(UTC) + timedelta(hours=1)).isoformat()
     writes = [write(own, 1, n=1), {"entity": own, "set": {"n": 2}, "as_of_time": ahead}]
-    assert scene.client().do("write_many", writes=writes)[1] is None
+    assert is_invalid_at_once(scene, writes[1])
     client = scene.client(scene.faulty(writes=Script(lose_answer)))
     assert failure(lambda: client.do("write_many", writes=writes)) == "unknown"
 
@@ -86,7 +91,7 @@ def test_a_gateway_that_lacks_edition_3_ends_no_doubt(
     with ExitStack() as stack:
         scene = Scene(command, unfinished, stack)
         writes = [write(own, None, n=1), write(own, 1, n=2)]
-        assert scene.client().do("write_many", writes=writes)[1] is None, "the demo was upgraded"
+        assert is_invalid_at_once(scene, writes[1]), "the demo was upgraded"
         client = scene.client(scene.faulty(writes=Script(lose_answer)))
         assert failure(lambda: client.do("write_many", writes=writes)) == "unknown"
 

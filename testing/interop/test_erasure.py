@@ -188,6 +188,8 @@ def test_sql_loses_the_entity_and_has_its_record(
     tables: Tables, stack: ExitStack, tmp_path: Path
 ) -> None:
     cluster = Small(tmp_path, stack, tables.url).found().grow()
+    cluster.main.until_logged("serves clients", 2)
+    eventually("the cluster is healthy", cluster.is_healthy)
     meridian("write", "person/7", "name=Ada", "--cluster", cluster.file)
     tables.at(meridian("erase", "person/7", "--cluster", cluster.file)["position"])
     [query, *_] = examples("docs/guide/erasure.md", "sql")

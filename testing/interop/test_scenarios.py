@@ -396,8 +396,9 @@ def test_a_saved_id_is_in_doubt_until_its_outcome_is_known(
     client = scene.client(scene.faulty(**scripts))
     assert failure(lambda: upload(client, kind, own, id, BRIEFLY)) == "unknown"
     # A client that gave it a newer stamp would send it again, and the gateway would answer that.
-    scripts[kind].first = iter([lambda call: call.error("too_old", look_after=before)])
-    scripts[kind].then = forward
+    # It has its own proxy, since a send that the first client gave up may still reach the other.
+    scripts = {kind: Script(lambda call: call.error("too_old", look_after=before))}
+    client = scene.client(scene.faulty(**scripts))
     assert failure(lambda: upload(client, kind, own, id)) == "too_old"
     assert client.do("find_in_stream") == positions
 
