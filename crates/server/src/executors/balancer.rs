@@ -4,7 +4,7 @@
 //! plenty of time. Well before it fills, roles move to their own threads: the gateway first, then
 //! the key-value stores, and then further stripes. They come back in the opposite order, once the
 //! load has been light for some seconds. By the same rule, a gateway whose own thread is nearly
-//! full lends its sessions to helper threads.
+//! full lends its sessions to helper threads (journal/the-first-second.md).
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -17,25 +17,27 @@ use super::usage::ThreadUsage;
 use super::{Executor, Executors, helpers};
 use crate::transport::{NodeLayout, Transport};
 
-/// The span over which load is measured. A load that fills a thread waits this long for another.
-const WINDOW: Duration = Duration::from_millis(100);
+/// The span over which load is measured. A load that fills a thread waits this long for another, and
+/// the queue that forms meanwhile takes several times as long to drain.
+const WINDOW: Duration = Duration::from_millis(25);
 /// A thread that is this busy for one window gives up work at once. Below it, decisions go by a
-/// moving average in which each window has this weight, so that one busy window changes nothing.
-const FULL: f64 = 0.85;
-const WEIGHT: f64 = 0.3;
+/// moving average in which each window has this weight, so that a few busy windows change nothing.
+const FULL: f64 = 0.9;
+const WEIGHT: f64 = 0.1;
 /// For the thread that a worker's roles share.
-const ROLES: Thresholds = Thresholds { split_at: 0.6, join_below: 0.5 };
-/// A gateway alone can be busier, since its work comes in small pieces. Lending its sessions adds a
-/// fifth to that work, so two threads whose loads add up to `join_below` fit well into one.
-const SESSIONS: Thresholds = Thresholds { split_at: 0.75, join_below: 0.78 };
-const CALM_WINDOWS: u32 = 30;
+const ROLES: Thresholds = Thresholds { split_at: 0.6, join_below: 0.5, calm_windows: 120 };
+/// A gateway alone can be busier, since its work comes in small pieces. Lending its sessions adds
+/// three tenths to its load, so two threads whose loads add up to `join_below` fit well into one.
+/// Lending also delays every call, and costs little to begin again, so it ends sooner.
+const SESSIONS: Thresholds = Thresholds { split_at: 0.85, join_below: 0.95, calm_windows: 40 };
 
 struct Thresholds {
     /// A thread gives up work when it is this busy.
     split_at: f64,
     /// It takes that back when it and the other together have been less busy than this, for
-    /// [`CALM_WINDOWS`] in a row.
+    /// so many windows in a row.
     join_below: f64,
+    calm_windows: u32,
 }
 
 /// Spreads the work of one thread over some others, which come into use in a fixed order.
@@ -43,35 +45,35 @@ struct Balancer {
     thresholds: Thresholds,
     /// How many of the other threads are in use.
     apart: usize,
-    /// The average load of the first thread, and of the last that is in use, since `apart` changed.
-    averages: Option<[f64; 2]>,
+    /// The average load of the first thread, and of the last that is in use. Both start from zero
+    /// when `apart` changes, so that the queue which a full thread has left is not taken for load.
+    averages: [f64; 2],
     calm_windows: u32,
     usages: BTreeMap<Executor, ThreadUsage>,
 }
 
 impl Balancer {
     fn new(thresholds: Thresholds) -> Self {
-        Self { thresholds, apart: 0, averages: None, calm_windows: 0, usages: BTreeMap::new() }
+        Self { thresholds, apart: 0, averages: [0.0; 2], calm_windows: 0, usages: BTreeMap::new() }
     }
 
     /// Ends a window, in which the first thread and the others had these loads.
     fn step(&mut self, first: f64, others: &[f64]) {
         self.apart = self.apart.min(others.len());
         let loads = [first, others[..self.apart].last().copied().unwrap_or_default()];
-        let averages = self.averages.get_or_insert(loads);
+        let averages = &mut self.averages;
         averages.iter_mut().zip(loads).for_each(|(it, load)| *it += (load - *it) * WEIGHT);
         let is_busy = first >= FULL || averages[0] >= self.thresholds.split_at;
-        let would_fit = averages[0] + averages[1] < self.thresholds.join_below;
-        let is_calm = self.apart > 0 && would_fit && loads[0] + loads[1] < FULL;
+        let is_calm = self.apart > 0 && averages[0] + averages[1] < self.thresholds.join_below;
         self.calm_windows = if is_calm { self.calm_windows + 1 } else { 0 };
         if is_busy && self.apart < others.len() {
             self.apart += 1;
-        } else if self.calm_windows == CALM_WINDOWS {
+        } else if self.calm_windows == self.thresholds.calm_windows {
             self.apart -= 1;
         } else {
             return;
         }
-        (self.averages, self.calm_windows) = (None, 0);
+        (self.averages, self.calm_windows) = ([0.0; 2], 0);
     }
 
     /// Measures the threads' loads, and ends a window.
@@ -145,6 +147,10 @@ mod tests {
         1 + balancer.apart
     }
 
+    fn windows(milliseconds: u32) -> u32 {
+        milliseconds / WINDOW.as_millis() as u32
+    }
+
     #[test]
     fn a_worker_takes_only_as_many_threads_as_its_load_needs() {
         let threads = |work| threads_after(&mut Balancer::new(ROLES), 1_000, work);
@@ -159,29 +165,42 @@ mod tests {
         let (mut balancer, light, heavy) = (Balancer::new(ROLES), [0.05; 3], [0.5; 3]);
         assert_eq!(threads_after(&mut balancer, 2, heavy), 3);
         for _ in 0..10 {
-            assert_eq!(threads_after(&mut balancer, CALM_WINDOWS - 1, light), 3);
-            assert_eq!(threads_after(&mut balancer, 1, heavy), 3);
+            assert_eq!(threads_after(&mut balancer, windows(2_500), light), 3);
+            assert_eq!(threads_after(&mut balancer, windows(200), heavy), 3);
         }
-        assert_eq!(threads_after(&mut balancer, 3 * CALM_WINDOWS, light), 1);
+        assert_eq!(threads_after(&mut balancer, windows(9_000), light), 1);
     }
 
+    /// The loads are those of a gateway at 0.3 of the peak.
     #[test]
     fn sessions_come_back_though_lending_them_has_added_to_the_work() {
         let mut balancer = Balancer::new(SESSIONS);
         balancer.step(1.0, &[0.0]);
         assert_eq!(balancer.apart, 1);
-        (0..CALM_WINDOWS).for_each(|_| balancer.step(0.31, &[0.41]));
+        (0..windows(1_000)).for_each(|_| balancer.step(0.38, &[0.49]));
         assert_eq!(balancer.apart, 0);
-        (0..1_000).for_each(|_| balancer.step(0.6, &[0.0]));
-        assert_eq!(balancer.apart, 0);
+        for load in [0.6, 0.8].repeat(500) {
+            balancer.step(load, &[0.0]);
+            assert_eq!(balancer.apart, 0);
+        }
+    }
+
+    #[test]
+    fn sessions_stay_lent_while_the_gateway_could_not_serve_them_alone() {
+        let mut balancer = Balancer::new(SESSIONS);
+        balancer.step(1.0, &[0.0]);
+        for _ in 0..1_000 {
+            balancer.step(0.48, &[0.62]);
+            assert_eq!(balancer.apart, 1);
+        }
     }
 
     #[test]
     fn a_peak_that_does_not_fill_the_thread_moves_no_role() {
         let mut balancer = Balancer::new(ROLES);
         for _ in 0..10 {
-            assert_eq!(threads_after(&mut balancer, 9, [0.1; 3]), 1);
-            assert_eq!(threads_after(&mut balancer, 1, [0.25; 3]), 1);
+            assert_eq!(threads_after(&mut balancer, windows(900), [0.1; 3]), 1);
+            assert_eq!(threads_after(&mut balancer, windows(100), [0.25; 3]), 1);
         }
     }
 }
