@@ -357,9 +357,12 @@ fn a_flipped_bit_before_the_last_write_is_not_taken_for_a_tear() {
 
 #[test]
 fn a_flipped_bit_before_a_torn_tail_is_no_worse() {
-    let torn =
-        |bytes: &[u8]| flips(bytes).into_iter().map(|it| [it, vec![7; 40]].concat()).collect();
-    assert_eq!(outcomes(1, torn), outcomes(1, flips));
+    // Both come from one log, since another has other checksums, and so other offsets to flip.
+    let with_and_without_a_tear = |bytes: &[u8]| {
+        flips(bytes).into_iter().flat_map(|it| [[&it[..], &[7; 40]].concat(), it]).collect()
+    };
+    let ends = outcomes(1, with_and_without_a_tear);
+    assert!(ends.chunks(2).all(|pair| pair[0] == pair[1]), "{ends:?}");
 }
 
 #[test]
