@@ -379,6 +379,8 @@ async fn a_resend_keeps_its_stamp_at_any_age_and_an_idle_client_fetches_a_new_on
         }
         cluster.set(0..9, GatewayBehaviour::Healthy);
         cluster.release();
+        // The write's answer has a stamp, so it must come before the read's, and before the leap.
+        cluster.position().await;
         client.get("e").await.unwrap();
 
         tokio::time::pause();
