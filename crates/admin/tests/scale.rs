@@ -41,10 +41,21 @@ struct FakeCluster {
 impl FakeCluster {
     /// Every role has a node to itself. Those in `silent` regions accept, and never answer.
     async fn start(silent: &[&str]) -> Self {
-        Self::altered(silent, STRIPES, |_| ()).await
+        let count_after = |time: Duration| (time.as_secs_f64() * PER_SECOND) as u64;
+        Self::serving(silent, STRIPES, count_after, |_| ()).await
     }
 
-    async fn altered(silent: &[&str], stripes: u16, alter: fn(&mut NodeStatus)) -> Self {
+    /// A small cluster whose log stands still, so that no node seems to lag because it was asked first.
+    async fn altered(alter: fn(&mut NodeStatus)) -> Self {
+        Self::serving(&[], 1, |_| 500, alter).await
+    }
+
+    async fn serving(
+        silent: &[&str],
+        stripes: u16,
+        count_after: fn(Duration) -> u64,
+        alter: fn(&mut NodeStatus),
+    ) -> Self {
         meridian_server::raise_open_file_limit();
         let mut file = ClusterFile::example(ClusterId(1), &["east", "central", "west"], 3, stripes);
         let mut listeners = Vec::new();
@@ -68,8 +79,7 @@ impl FakeCluster {
                 if is_silent {
                     std::future::pending::<()>().await;
                 }
-                let count = (started.elapsed().as_secs_f64() * PER_SECOND) as u64;
-                let mut status = status(&cluster, index, count);
+                let mut status = status(&cluster, index, count_after(started.elapsed()));
                 alter(&mut status);
                 Json(status)
             };
@@ -251,7 +261,7 @@ async fn an_isolated_region_still_shows_its_own_progress() {
 
 /// What `status` finds wrong with a small cluster.
 async fn problems(alter: fn(&mut NodeStatus)) -> String {
-    let fake = FakeCluster::altered(&[], 1, alter).await;
+    let fake = FakeCluster::altered(alter).await;
     ClusterStatus::take_settled(&fake.cluster).await.problems().join("\n")
 }
 
@@ -261,7 +271,7 @@ fn is_index(role: &RoleStatus) -> bool {
 
 #[tokio::test]
 async fn a_new_shard_that_is_unconfirmed_is_a_problem_only_if_its_folder_is_of_a_lost_branch() {
-    let fake = FakeCluster::altered(&[], 1, |_| ()).await;
+    let fake = FakeCluster::altered(|_| ()).await;
     let mut found = ClusterStatus::take_settled(&fake.cluster).await;
     let mut plan = meridian_steward::Placement::new(&fake.cluster, [], []);
     plan.build(StoreKind::Kv, 1, Default::default()).unwrap();
@@ -317,7 +327,7 @@ async fn a_store_that_stands_still_a_little_behind_the_log_is_a_problem() {
 
 #[tokio::test]
 async fn a_hub_that_lags_is_a_problem_of_its_own_and_its_backlog_is_not_its_regions() {
-    let fake = FakeCluster::altered(&[], 1, |node| {
+    let fake = FakeCluster::altered(|node| {
         let lags = node.roles[0].peer == Peer::Hub { region: Region(0), lane: Lane(2) };
         if let Some(Status::Hub(hub)) = &mut node.roles[0].status
             && lags
@@ -335,7 +345,7 @@ async fn a_hub_that_lags_is_a_problem_of_its_own_and_its_backlog_is_not_its_regi
 
 /// The advice after a restart, if this many replicas of each stripe lack records that were copied.
 async fn advice_with_short_logs<const REPLICAS: u8, const IS_COMPARED: bool>() -> String {
-    let fake = FakeCluster::altered(&[], 1, |node| {
+    let fake = FakeCluster::altered(|node| {
         let is_short = node.roles[0].peer.lane().is_some_and(|lane| lane.0 < REPLICAS);
         if let Some(Status::Stripe(StripeStatus { group, .. })) = &mut node.roles[0].status {
             (group.replica_state, group.leader) = (ReplicaState::Unregistered, None);
@@ -360,7 +370,7 @@ async fn a_replica_that_lagged_when_the_power_failed_is_no_reason_to_rebuild() {
 }
 
 async fn advice_with_empty_disks<const REPLICAS: u8>() -> String {
-    let fake = FakeCluster::altered(&[], 1, |node| {
+    let fake = FakeCluster::altered(|node| {
         let is_empty = node.roles[0].peer.lane().is_some_and(|lane| lane.0 < REPLICAS);
         if let Some(Status::Stripe(StripeStatus { group, .. })) = &mut node.roles[0].status {
             group.leader = None;
@@ -385,7 +395,7 @@ async fn nobody_is_told_to_wait_for_a_group_whose_disks_are_mostly_empty() {
 
 #[tokio::test]
 async fn a_group_whose_moving_replica_can_be_given_back_is_no_reason_to_rebuild() {
-    let fake = FakeCluster::altered(&[], 1, |node| {
+    let fake = FakeCluster::altered(|node| {
         let peer = node.roles[0].peer;
         if let Some(Status::Stripe(StripeStatus { group, .. })) = &mut node.roles[0].status
             && peer.region() == Region(0)
@@ -412,7 +422,7 @@ async fn a_group_whose_moving_replica_can_be_given_back_is_no_reason_to_rebuild(
 
 #[tokio::test]
 async fn a_group_that_is_short_of_a_quorum_has_its_suspended_and_its_empty_member_named() {
-    let fake = FakeCluster::altered(&[], 1, |node| {
+    let fake = FakeCluster::altered(|node| {
         let peer = node.roles[0].peer;
         if let Some(Status::Stripe(StripeStatus { group, .. })) = &mut node.roles[0].status {
             match peer.lane() {
@@ -432,7 +442,7 @@ async fn a_group_that_is_short_of_a_quorum_has_its_suspended_and_its_empty_membe
 /// The headlines and details, if the index's copies in the first so many regions find no donor, and
 /// so do the archive's.
 async fn findings_without_donors<const INDEX: u8, const ARCHIVE: u8>() -> String {
-    let fake = FakeCluster::altered(&[], 1, |node| {
+    let fake = FakeCluster::altered(|node| {
         let waits = match node.roles[0].peer {
             Peer::Store { kind: StoreKind::Index, region, .. } => region.0 < INDEX,
             Peer::Store { kind: StoreKind::Archive, region, .. } => region.0 < ARCHIVE,
