@@ -42,4 +42,4 @@ No step failed through a fault in the product.
   So the table moved to the internals, and users have a list by symptom. The cost is that a fix must update both.
 - **The promises are two pages** for the same reason. Half of that page was names of tests.
 - **The changelog's older releases** keep every upgrade step, but list only the fixes of lost data and wrong answers. That took it from 68 KB to 57.
-- **Whole sentences made the pages about 5% longer.** Most of the gain in reading came from splitting paragraphs into lists and tables.
+- **Whole sentences made the pages about 7% longer.** Most of the gain in reading came from splitting paragraphs into lists and tables.
