@@ -27,6 +27,7 @@ mod keys;
 mod layout;
 mod merge_lag;
 mod merger;
+mod pace;
 mod sequencer;
 mod stripe;
 mod undecided;
@@ -40,6 +41,7 @@ use keys::RecentKeys;
 pub use layout::{BlockHeader, ProposalBatch, lay_out, weight_of};
 pub use merge_lag::MergeLagDetector;
 pub use merger::{MAX_FOLD_BYTES, Merger, RegionLog};
+pub use pace::{Pace, Slowdown};
 pub use sequencer::{PROPOSALS_BYTES, Sequencer};
 pub use stripe::{LEADER_BYTES, MAX_GROWTH_BYTES, StripeLog, UNPACKED_BYTES, dedup_snapshot};
 

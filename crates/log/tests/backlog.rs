@@ -94,6 +94,7 @@ impl MergerHarness {
                     let Some(report) = report else { continue };
                     self.backlogs.on_readiness(self.now, from, report);
                 }
+                self.backlogs.pace.steer(self.now);
             }
             for (region, folded) in (0..).map(Region).zip(&mut self.folded) {
                 let limit =

@@ -3,6 +3,7 @@
 mod backlog;
 mod former_doubts;
 mod merge_lag;
+mod pace;
 mod sequencer;
 mod stripe;
 mod support;

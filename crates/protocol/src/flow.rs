@@ -8,7 +8,7 @@
 use std::time::Duration;
 
 use meridian_flow::{ByClass, Rates, Usage};
-use meridian_model::{HistoryLength, Peer};
+use meridian_model::{HistoryLength, Peer, Region};
 use serde::{Deserialize, Serialize};
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -22,6 +22,19 @@ pub enum FlowMessage {
     NoRoom,
     /// Between hubs.
     Region(Box<RegionFlow>),
+    /// A hub to the merger's leader during a merge, from edition 3 on: how long its region's live calls take,
+    /// in hundredths of their usual time.
+    Slowdown(u16),
+    /// The merger's leader to the hubs, and each hub to its region's stripe replicas, from edition 3 on.
+    Pace(RejoinPace),
+}
+
+/// How fast some regions' backlogs may be shipped, and what those regions have missed.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct RejoinPace {
+    pub regions: Vec<Region>,
+    /// In hundredths of the rate at which the records were written.
+    pub percent: u16,
 }
 
 /// One hub's view of its region.

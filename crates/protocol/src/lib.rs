@@ -31,7 +31,7 @@ pub mod work;
 
 pub use departure::{DepartureReason, LeaderDeparture};
 pub use fitness::{Advantage, Fitness, Obstacles};
-pub use flow::{CoresUsage, Demand, FlowMessage, RegionFlow, Subscription};
+pub use flow::{CoresUsage, Demand, FlowMessage, RegionFlow, RejoinPace, Subscription};
 pub use intervals::{PeerCounts, SendIntervals};
 pub use log_cut::LogCut;
 pub use message::{

@@ -111,15 +111,21 @@ pub struct HubStatus {
 }
 
 /// What sets the pace at which a region's backlog is folded.
-#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct MergeStatus {
     pub region: Region,
     /// The rate that is allowed, as a multiple of the one at which the backlog was written.
     pub speed: f64,
     /// The blocks that the other regions are ready for, and that wait only for that rate.
     pub ready_blocks: u64,
-    /// The rate falls while live calls queue for longer than this.
+    /// The rate falls while stores or gateways have a longer queue than this.
     pub yields_at: Duration,
+    /// The most that `speed` may be, and the speed at which the backlog is shipped.
+    #[serde(default)]
+    pub pace: f64,
+    /// How many times their usual time each region's live calls take. The highest sets the pace.
+    #[serde(default)]
+    pub slowdowns: Vec<(Region, f64)>,
 }
 
 /// The configuration that the global log has, as of the last fold that a hub knows to be committed.

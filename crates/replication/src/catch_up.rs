@@ -16,15 +16,12 @@ use meridian_model::{Instant, LogTime, codec};
 const SLOWEST: f64 = 1.25;
 /// The same after a brief outage, when callers are still waiting.
 const SLOWEST_AWAITED: f64 = 4.0;
-/// A backlog is folded no faster, so a cut of ten minutes takes at least 67 s to make up. Stages that are
-/// busy slow live calls before any queue stands.
-const FASTEST: f64 = 10.0;
 /// The queue that folding a backlog may cause for live calls. It yields before plain writes do.
 const LIVE_QUEUE: Duration = Duration::from_millis(40);
 /// On noisy machines it may cause this many times the queue that they have without it, if that is more.
 const TIMES_USUAL: f64 = 1.5;
 /// The least rate, however slowly the backlog was written.
-const LEAST_BYTES_PER_S: f64 = 1e6;
+pub(crate) const LEAST_BYTES_PER_S: f64 = 1e6;
 /// The write rate is averaged over about this many records.
 const RECORDS: f64 = 100.0;
 /// Stores are filled only this far, since one that is full has a queue. The credit adds up to 4% while theirs is short.
@@ -84,9 +81,9 @@ impl CatchUpCredit {
         self.written.0 / self.written.1.max(ROUND).as_secs_f64()
     }
 
-    /// Call it with each report from the receivers. `busy` is the share of their time that applying
-    /// takes, or zero if that is not known.
-    pub fn renew(&mut self, now: Instant, queue: Duration, busy: f64, is_awaited: bool) {
+    /// Call it with each report from the receivers. `pace` is the highest [speed](Self::speed) that is allowed.
+    /// `busy` is the share of their time that applying takes, or zero if that is not known.
+    pub fn renew(&mut self, now: Instant, pace: f64, queue: Duration, busy: f64, is_awaited: bool) {
         if now < self.next_round {
             return;
         }
@@ -96,7 +93,7 @@ impl CatchUpCredit {
         let written_per_s = self.written_per_s();
         let speed = if is_awaited { SLOWEST_AWAITED } else { SLOWEST };
         let (usable, least) = (self.capacity.usable(), speed * written_per_s);
-        let most = LEAST_BYTES_PER_S.max(FASTEST * written_per_s);
+        let most = LEAST_BYTES_PER_S.max(pace * written_per_s);
         self.per_s = usable.min(most).max(least);
     }
 

@@ -132,7 +132,7 @@ impl Mirror {
         accepts: impl FnMut(&Bytes) -> bool,
     ) {
         self.portions.on_synced(now, self.tape.synced());
-        if self.portions.is_due() && !self.is_paused && !self.is_secluded {
+        if now >= self.portion_due_at() {
             let portion = self.portions.take(now, self.tape.head());
             let last = self.tape.head() + portion.len() as u64;
             self.tape.extend(portion.into_iter().take_while(accepts), disk);
@@ -141,6 +141,15 @@ impl Mirror {
                 self.portions = Portions::default();
             }
         }
+    }
+
+    /// Has a backlog written no more than this many times as fast as it was at its origin.
+    pub fn set_speed(&mut self, speed: Option<f64>) {
+        self.portions.speed = speed;
+    }
+
+    fn portion_due_at(&self) -> Instant {
+        if self.is_paused || self.is_secluded { Instant::NEVER } else { self.portions.due_at() }
     }
 
     /// The last record that has arrived.
@@ -223,7 +232,8 @@ impl Mirror {
     }
 
     pub fn wake_at(&self) -> Instant {
-        self.publisher.wake_at().min(self.delayed.map_or(Instant::NEVER, |(_, due)| due))
+        let delayed = self.delayed.map_or(Instant::NEVER, |(_, due)| due);
+        self.publisher.wake_at().min(delayed).min(self.portion_due_at())
     }
 }
 

@@ -5,11 +5,17 @@
 //! syncs take little longer than a single record's usually does. So neither pauses nor a thread that is
 //! always late make it smaller, since they delay a sync of any size.
 //! See `journal/a-backlog-in-portions.md`.
+//!
+//! Portions may also have to keep to a speed, by the log times of their records. The sender then slows
+//! down too, since it stays within a window of what has been synced.
 
 use std::time::Duration;
 
 use bytes::Bytes;
-use meridian_model::{Index, Instant};
+use meridian_model::durations::{self, Scaled};
+use meridian_model::{Index, Instant, LogTime, codec};
+
+use crate::catch_up::LEAST_BYTES_PER_S;
 
 /// A sync is quick if it takes no more than this beyond five quarters of a single record's.
 const ALLOWANCE: Duration = Duration::from_millis(3);
@@ -21,6 +27,10 @@ const PROBES: usize = 5;
 const GROWS_BY: usize = 8;
 const SHRINKS_BY: usize = 32;
 const MOST_BYTES: usize = 1 << 20;
+/// A portion takes the records that are due within this time, so that they share a sync and a packet.
+const AHEAD: Duration = Duration::from_millis(20);
+/// A machine that has stalled may make up this much time.
+const MADE_UP: Duration = Duration::from_millis(100);
 
 /// The records that have arrived at a mirror, and are not on its tape yet.
 #[derive(Debug, Default)]
@@ -33,6 +43,11 @@ pub(crate) struct Portions {
     /// How long the last portions of a single record took, and how many others have come since.
     probes: [Duration; PROBES],
     since_probe: usize,
+    /// How many times faster than they were written the records may go, if there is a limit.
+    pub(crate) speed: Option<f64>,
+    /// When the next record is due at that speed, and the log time of the last.
+    due_at: Instant,
+    time: Option<LogTime>,
 }
 
 #[derive(Debug)]
@@ -64,15 +79,16 @@ impl Portions {
         }
     }
 
-    pub(crate) fn is_due(&self) -> bool {
-        !self.waiting.is_empty() && self.syncing.is_none()
+    pub(crate) fn due_at(&self) -> Instant {
+        if self.waiting.is_empty() || self.syncing.is_some() { Instant::NEVER } else { self.due_at }
     }
 
-    /// The next portion, for a tape that ends at `head`. It must be [due](Self::is_due).
+    /// The next portion, for a tape that ends at `head`. It must be [due](Self::due_at).
     pub(crate) fn take(&mut self, now: Instant, head: Index) -> Vec<Bytes> {
         let (mut records, mut bytes) = (0, 0);
         let size = if self.since_probe + 1 < PROBE_EVERY { self.portion_bytes } else { 0 };
-        while records < self.waiting.len() && bytes < size.max(1) {
+        while records < self.waiting.len() && bytes < size.max(1) && self.due_at <= now + AHEAD {
+            self.charge(now, records);
             (records, bytes) = (records + 1, bytes + self.waiting[records].len());
         }
         self.waiting_bytes -= bytes;
@@ -80,6 +96,17 @@ impl Portions {
         self.syncing =
             Some(SyncingPortion { last: head + records as u64, written_at: now, records, bytes });
         portion
+    }
+
+    /// A record starts with its log time, unless it is empty. A thin backlog goes faster than the speed.
+    fn charge(&mut self, now: Instant, nth: usize) {
+        let record = &self.waiting[nth];
+        let Ok(time) = codec::decode_prefix::<LogTime>(record) else { return };
+        let gap = time - self.time.replace(time).unwrap_or(time);
+        let Some(speed) = self.speed else { return };
+        let most = durations::seconds(record.len() as f64 / LEAST_BYTES_PER_S);
+        let unused = (now - self.due_at).saturating_sub(MADE_UP);
+        self.due_at = self.due_at + unused + gap.scaled(1.0 / speed).min(most);
     }
 
     fn resize(&mut self, took: Duration, synced: &SyncingPortion) {
@@ -117,6 +144,28 @@ mod tests {
             heads.push(head + records);
         }
         (heads[400] - heads[300]) / 100
+    }
+
+    /// How many seconds of log are written in one second, at five times its speed. It has a record every 10 ms.
+    fn seconds_written(record_bytes: usize) -> u64 {
+        let record = |nth: u64| {
+            codec::encode(&(LogTime::from_micros(nth * 10_000), vec![0u8; record_bytes]))
+        };
+        let mut portions = Portions { speed: Some(5.0), ..Portions::default() };
+        let mut head = Index(0);
+        portions.extend((0..2_000).map(record).collect());
+        for now in (0..1_000).map(|ms| Instant::from_micros(1_000 * ms)) {
+            portions.on_synced(now, head);
+            if now >= portions.due_at() {
+                head += portions.take(now, head).len() as u64;
+            }
+        }
+        head.0 / 100
+    }
+
+    #[test]
+    fn portions_keep_to_their_speed_unless_that_is_under_a_megabyte_a_second() {
+        assert_eq!([RECORD_BYTES, 950].map(seconds_written), [5, 10]);
     }
 
     /// As on a thread that is busy and waits for its core: hardly any sync is seen to end at once.

@@ -229,12 +229,16 @@ impl FlowControl {
         self.allocator.status(Shared::KvApply).usage.busy_share()
     }
 
-    /// The longest queue that a live call meets. A slow machine that calls go round has no part in it.
+    /// How long a usual get takes at the region's median gateway.
+    pub(super) fn get_time(&self) -> Duration {
+        median(self.demands.values().map(|(_, it)| it.cores.total())).unwrap_or_default().queue
+    }
+
+    /// The longest queue at the stores or the gateways. A slow machine that calls go round has no part in it.
     pub(super) fn live_queue(&self) -> Duration {
         let queue = |stage| self.allocator.status(stage).usage.queue;
         let at_index = queue(Shared::IndexApply).saturating_sub(INDEX_QUEUE);
-        let stages = [Shared::Cores, Shared::Hubs, Shared::Stripes, Shared::KvApply];
-        stages.map(queue).into_iter().fold(at_index, Duration::max)
+        at_index.max(queue(Shared::KvApply)).max(queue(Shared::Cores))
     }
 
     pub(super) fn status(&self) -> Vec<ResourceStatus> {

@@ -58,8 +58,11 @@ pub(super) struct LogUsage {
     unfolded: VecDeque<TimedBlock>,
     last_sealed: BlockNumber,
     last_folded_at: Instant,
-    /// The least time that a block has taken in this round.
+    /// The least and the most time that a block has taken in this round.
     quickest: Option<Duration>,
+    slowest: Option<Duration>,
+    /// The longest that a block took in the last round, or had been waiting at its end.
+    pub(super) verdict_time: Option<Duration>,
     excused: Duration,
     folded_bytes: Meter,
     entries: u64,
@@ -99,6 +102,7 @@ impl LogUsage {
         while let Some(block) = self.unfolded.pop_front_if(|block| block.number <= folded) {
             let took = now - block.sealed;
             self.quickest = Some(self.quickest.map_or(took, |least| least.min(took)));
+            self.slowest = self.slowest.max(Some(took));
             self.folded_bytes.add(block.bytes as f64);
             self.last_folded_at = now;
         }
@@ -115,6 +119,8 @@ impl LogUsage {
         let certifying = self.stage.take(now, Duration::ZERO).busy_share();
         let queue_in = |took: Duration| took.saturating_sub(round_trip * 3 / 2);
         let queue = self.quickest.take().map(queue_in);
+        self.verdict_time =
+            self.slowest.take().max(self.unfolded.front().map(|it| now - it.sealed));
 
         // A log that stands still, as in an election, shows nothing of its capacity.
         if grown > 0.0 || self.unfolded.is_empty() {

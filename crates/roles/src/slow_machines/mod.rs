@@ -74,7 +74,7 @@ impl SlowMachines {
     }
 }
 
-/// Whether every node can read the messages about slow machines.
+/// Whether every node can read the messages that edition 3 has added.
 pub(crate) fn is_understood(cluster: &Cluster) -> bool {
     cluster.editions().written >= Edition::THIRD
 }

@@ -12,7 +12,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use meridian_model::{FoldNumber, Index, Instant, Peer, Region};
 use meridian_protocol::disk::TapeId;
-use meridian_protocol::{DiskPressure, Heartbeat, ReplicaState, TapeDemand};
+use meridian_protocol::{DiskPressure, Heartbeat, RejoinPace, ReplicaState, TapeDemand};
 
 use super::StripeReplica;
 use crate::LogRole;
@@ -44,6 +44,8 @@ impl ProgressAbroad {
 pub(super) struct Intake {
     /// What each hub last said of each region's tape, and when.
     demands: BTreeMap<Peer, (Instant, Vec<TapeDemand>)>,
+    /// What a hub last said of it, and when.
+    pub(super) pace: Option<(Instant, RejoinPace)>,
     /// A backlog is waiting for this replica to trim.
     pub(super) holds_backlog: bool,
     /// See [`Heartbeat::expired`].
@@ -139,6 +141,21 @@ impl StripeReplica {
             needed = needed.saturating_sub(1);
             bytes += batch.len() as u64;
             has_room || !may_stop
+        }
+    }
+
+    /// Holds to the pace what comes from a rejoining region, or to one. A replica that copies it from another in
+    /// its region is paced by that one, and must be able to catch up with it.
+    pub(super) fn pace_mirrors(&mut self, now: Instant) {
+        self.intake.pace.take_if(|(heard, _)| now >= *heard + DEMAND_LIFE);
+        let (home, pace) = (self.me.region(), self.intake.pace.as_ref().map(|(_, it)| it));
+        for (origin, mirror) in self.cluster.regions().zip(&mut self.batches.mirrors) {
+            let Some(mirror) = mirror else { continue };
+            let is_remote = mirror.follower.source().is_some_and(|it| it.region() != home);
+            let pace = pace.filter(|it| {
+                is_remote && [home, origin].iter().any(|end| it.regions.contains(end))
+            });
+            mirror.set_speed(pace.map(|it| f64::from(it.percent.max(100)) / 100.0));
         }
     }
 

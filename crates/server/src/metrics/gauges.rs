@@ -144,8 +144,15 @@ impl Gauges {
         set("merge_speed_ratio", help, merge.speed);
         let help = "Blocks of a backlog that have been shipped, and wait to be merged";
         set("merge_ready_blocks", help, merge.ready_blocks as f64);
-        let help = "The queue for live calls beyond which a merge slows down";
+        let help = "The queue at stores or gateways beyond which a merge slows down";
         set("merge_yields_at_seconds", help, merge.yields_at.as_secs_f64());
+        let help = "How many times faster than it was written live calls let a backlog move";
+        set("merge_pace_ratio", help, merge.pace);
+        for (region, slowdown) in &merge.slowdowns {
+            let labels = [role, &[("callers", region.0.to_string())][..]].concat();
+            let help = "How many times their usual time a region's live calls take during a merge";
+            self.set("merge_slowdown_ratio", help, &labels, *slowdown);
+        }
     }
 
     fn describe_resource(&mut self, role: &Labels, status: &ResourceStatus) {

@@ -9,7 +9,7 @@ use super::noisy_fleet::Noise;
 use super::*;
 use crate::plan::{REGIONS, complete, demo_file};
 use crate::world::Prices;
-use crate::{Bottleneck, rejoin};
+use crate::{Bottleneck, percentile, rejoin};
 
 /// One stripe, and a machine for every role.
 fn plan() -> SimPlan {
@@ -40,6 +40,7 @@ fn merges_within(limit: Duration, late: Duration, seed: u64) {
         }
         let merged_in = rejoin::run(sim, Bottleneck::None).await.merged_in;
         noise.stop();
+        println!("seed {seed}: merged in {merged_in:.1?}");
         assert!(merged_in <= limit, "seed {seed}: merged in {merged_in:.1?}");
     });
 }
@@ -61,5 +62,27 @@ fn a_backlog_does_not_yield_to_a_queue_that_stood_before_it_was_merged() {
         for seed in 1..=3 {
             scope.spawn(move || merges_within(half_of_the_cut, late, seed));
         }
+    });
+}
+
+/// The other regions' stripes have cores and links for under five times what the west writes. Their hubs are idle.
+/// The first window of each sender takes most of a second to cross at any pace, which is more than a p99 leaves out.
+#[test]
+fn a_backlog_leaves_room_for_verdicts_on_the_stripes_cores_and_links() {
+    let story = async |sim: &Sim| {
+        let is_short = |peer: Peer| is_replica(peer) && peer.region() != WEST;
+        let prices = Prices { per_byte: Duration::from_nanos(40), ..Prices::default() };
+        peers(sim, is_short).into_iter().for_each(|it| sim.world().add_core(vec![it], prices));
+        let machines = nodes(sim, is_short);
+        sim.world().network.limit_bandwidth(&both_ways(&machines, &machines), Some(6_000_000));
+        let result = rejoin::run(sim, Bottleneck::None).await;
+        let [before, p90] = [&result.before, &result.merging].map(|it| percentile(it, 90));
+        let merged_in = result.merged_in;
+        let figures = format!("merged in {merged_in:.1?}; p90 {before:.0?} and then {p90:.0?}");
+        println!("{figures}");
+        assert!(p90 <= 2 * before && merged_in <= Duration::from_secs(18), "{figures}");
+    };
+    thread::scope(|scope| {
+        (1..=2).for_each(|seed| _ = scope.spawn(move || tell(seed, plan(), story)))
     });
 }
