@@ -23,6 +23,8 @@ const LAST_GAIN: f64 = 0.03;
 const GAIN_KEPT: f64 = 0.99;
 /// This part of any change in the room counts at once. Without that, the pace would swing about a hard limit.
 const DAMPING: f64 = 0.4;
+/// A region whose calls are quick allows no more than this many times the present pace.
+const MOST_UNTRIED: f64 = 2.0;
 /// A stall says no more of the load than a call that takes this many times as long as it should.
 const MOST_COUNTED: f64 = 2.0;
 /// Calls that are usually quicker than this may be slowed as much as those that take this long.
@@ -65,19 +67,32 @@ impl Slowdown {
     }
 }
 
+/// The pace that one region's calls allow. Each region has its own, since on noisy machines some region is
+/// slow in almost every round.
+#[derive(Debug)]
+struct Allowance {
+    speed: f64,
+    /// By what part of the allowed slowdown its own fell short of that in the last round.
+    room: f64,
+}
+
 #[derive(Debug)]
 pub struct Pace {
     speed: f64,
     gain: f64,
-    /// By what part of the allowed slowdown the worst one fell short of it in the last round.
-    room: Option<f64>,
+    allowances: BTreeMap<Region, Allowance>,
     /// Each hub's last [`Slowdown::ratio`], and when it came.
     reports: BTreeMap<Peer, (Instant, f64)>,
 }
 
 impl Default for Pace {
     fn default() -> Self {
-        Self { speed: FIRST, gain: FIRST_GAIN, room: None, reports: BTreeMap::new() }
+        Self {
+            speed: FIRST,
+            gain: FIRST_GAIN,
+            allowances: BTreeMap::new(),
+            reports: BTreeMap::new(),
+        }
     }
 }
 
@@ -101,11 +116,18 @@ impl Pace {
 
     /// The leader calls it in every round of a merge.
     pub fn steer(&mut self, now: Instant) {
-        let slowdowns = self.slowdowns(now).into_iter().map(|(_, it)| it);
-        let worst = slowdowns.reduce(f64::max).unwrap_or(1.0);
-        let room = 1.0 - (worst / ALLOWED).min(MOST_COUNTED);
-        let change = room - self.room.replace(room).unwrap_or(room);
-        self.follow(self.speed * (self.gain * room + DAMPING * change).exp());
+        let (slowdowns, mut allowances) = (self.slowdowns(now), BTreeMap::new());
+        for (region, slowdown) in slowdowns {
+            let room = 1.0 - (slowdown / ALLOWED).min(MOST_COUNTED);
+            let last =
+                self.allowances.remove(&region).unwrap_or(Allowance { speed: self.speed, room });
+            let speed = last.speed * (self.gain * room + DAMPING * (room - last.room)).exp();
+            let speed = speed.clamp(SLOWEST, Self::FASTEST.min(MOST_UNTRIED * self.speed));
+            allowances.insert(region, Allowance { speed, room });
+        }
+        let least = allowances.values().map(|it| it.speed).reduce(f64::min);
+        self.follow(least.unwrap_or(self.speed * (1.0 + self.gain)));
+        self.allowances = allowances;
         self.gain = LAST_GAIN.max(self.gain * GAIN_KEPT);
     }
 

@@ -51,3 +51,13 @@ fn the_pace_stays_high_while_calls_times_vary_as_they_did_without_a_merge() {
     let (least, _) = pace_with(|hub, round, _| times[(round as usize + usize::from(hub / 3)) % 11]);
     assert!(least > 7.0, "{least}");
 }
+
+#[test]
+fn the_pace_stays_high_while_the_regions_take_turns_to_be_slow_for_a_moment() {
+    let is_slow = |hub, round| round / 2 % 3 == u64::from(hub / 3);
+    let added = |speed| if speed > 0.0 { 1.15 } else { 1.0 };
+    let (least, _) = pace_with(|hub, round, speed| {
+        added(speed) * if is_slow(hub, round) { 400.0 } else { 100.0 }
+    });
+    assert!(least > 6.0, "{least}");
+}
