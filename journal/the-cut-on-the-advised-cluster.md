@@ -47,3 +47,7 @@ A dedup table was at its limit of borrowed room each time: 45 MB at one of east'
 We infer the rest. The benchmark resends nothing until a fault is over, even in a region that the fault has not touched. While one id is unsettled, a table keeps all of that client's later outcomes.
 When it runs short it drops the oldest, which is the one that the client still needs. A client should be able to say which ids it awaits, so that the others can go first.
 [A later entry](spare-names.md) confirms this, and has the fix.
+
+## The second run
+**The question.** Shipping and folding now keep [one pace](one-pace-for-a-rejoin.md), the libraries use [spare names](spare-names.md), and gateways spread their clients. Do live calls now survive the merge, is every request settled, and how long does west then take to open?
+On one machine the cores are what is short, and here it was stripes and links, so only the same 99 machines can say.
