@@ -530,10 +530,15 @@ impl StripeHarness {
 
     /// Brings the tape's checkpoint up to the last of these runs. Returns whether to send it abroad.
     fn snapshot_through(&mut self, runs: &[BatchRun]) -> bool {
-        let through = runs.last().unwrap().growth.to.batches;
-        let builder = self.log.start_dedup_snapshot(through).unwrap();
-        let snapshot = builder.build(self.log.group.committed(), runs.iter()).unwrap();
-        self.log.set_dedup_snapshot(through, snapshot, &mut self.disk)
+        self.snapshot_with(runs.last().unwrap().growth.to.batches, runs)
+    }
+
+    /// The same, up to any batch, and with the positions of only these runs.
+    fn snapshot_with(&mut self, through: BatchNumber, runs: &[BatchRun]) -> bool {
+        let mut builder = self.log.start_dedup_snapshot(through).unwrap();
+        builder.advance(self.log.group.committed(), u64::MAX).unwrap();
+        let snapshot = builder.finish(runs.iter(), usize::MAX).unwrap();
+        self.log.set_dedup_snapshot(&builder, snapshot, &mut self.disk)
     }
 
     /// What a holder that has fallen behind the trimmed log is sent.
@@ -589,17 +594,18 @@ fn a_checkpoint_leaves_its_region_only_once_all_its_writes_are_folded() {
     assert!(leader.log.start_dedup_snapshot(last).is_none());
 }
 
-/// A replica that skipped ahead after a cut has missed some runs. Such a snapshot must not go abroad.
+/// A replica takes a checkpoint in a cut, and then skips ahead, and so misses some runs. Other regions
+/// would take its snapshot for a better one than their own.
 #[test]
-fn a_snapshot_says_whether_it_lacks_positions() {
+fn a_snapshot_that_lacks_positions_is_not_sent_abroad() {
     for missed in [0..0, 118..119, 119..120, 0..120] {
         let mut leader = StripeHarness::elected();
-        let runs = leader.crowd(1..=120);
-        let given = runs[..missed.start].iter().chain(&runs[missed.end..]);
-        let mut builder = leader.log.start_dedup_snapshot(leader.log.length().batches).unwrap();
-        builder.advance(leader.log.group.committed(), u64::MAX).unwrap();
-        builder.finish(given, usize::MAX).unwrap();
-        assert_eq!(builder.has_gaps, !missed.is_empty(), "without the runs {missed:?}");
+        let mut runs = leader.crowd(1..=120);
+        leader.checkpoint_after(&[]);
+        assert!(!leader.log.has_gaps(), "none of its writes had a position to miss");
+        runs.drain(missed.clone());
+        let is_sent = leader.snapshot_with(leader.log.length().batches, &runs);
+        assert_eq!(is_sent, missed.is_empty(), "without the runs {missed:?}");
     }
 }
 

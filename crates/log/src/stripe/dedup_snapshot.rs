@@ -45,7 +45,7 @@ pub struct DedupSnapshotBuilder {
     ids_kept_for: Duration,
     pub through: BatchNumber,
     /// The finished snapshot lacks the position of a write, whose run this replica missed.
-    pub has_gaps: bool,
+    pub(super) has_gaps: bool,
 }
 
 impl DedupSnapshotBuilder {

@@ -174,10 +174,7 @@ impl StripeReplica {
             Some(Some(new)) => {
                 if let Some(mirror) = &mut self.batches.mirrors[region.index()] {
                     mirror.tape.set_checkpoint(through.into(), new, &mut self.disk);
-                } else if self.batches.log.set_dedup_snapshot(through, new, &mut self.disk)
-                    // Other regions would forget the runs that alone have the missing positions.
-                    && !builder.has_gaps
-                {
+                } else if self.batches.log.set_dedup_snapshot(&builder, new, &mut self.disk) {
                     self.send_dedup_snapshot(effects);
                 }
             }
