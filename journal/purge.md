@@ -28,6 +28,14 @@ The design had a write to `_meridian/purge`, at which certifiers drop the values
 The price is that a resend has `values_omitted` more often, which every client must already handle. A lookup drops the values at once. The bytes go while the next checkpoint is encoded, so no verdict waits for a pass over the table.
 Zeros take their place, because quotas go by length, and certifiers take checkpoints at different moments.
 
+**That weakened promise 8 for transactions that never touched the entity, so it was narrowed for rejections.** A certifier now keeps the keys that have been erased since its last checkpoint, and forgets them once the next has dropped their values.
+A rejection loses its values if a conflict names an entity that was erased after it. Any other conflict's value was committed to an entity that still has it in its history. That does not depend on when checkpoints are taken, so all certifiers agree, and no format changes.
+
+- **A decline still loses its values at any erasure.** A transaction can copy a value, and then add to it or test it. Its decline names the field that was written, and shows another entity's value, which was never committed there.
+  Our first version narrowed false conditions too, and so would have kept such a value through a purge. A second reader saw that. The simulator did not, since its oracle had been given the same wrong rule.
+  To narrow declines, an outcome would have to store which entities its transaction copied from, which changes a format.
+- **An outcome loses all of its values or none,** since `values_omitted` is one flag, and clients take it to cover the whole answer.
+
 ## The logs
 
 It is not enough to trim past the erasure: a later transaction's pre-read may have the values, and so may a backlog. So once the stores are done, the command notes where every log ends, and each replica waits until it has trimmed past there.

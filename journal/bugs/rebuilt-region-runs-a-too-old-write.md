@@ -54,8 +54,11 @@ These were worked through, and not built.
 ## A fault in that fix
 The simulator's seed 1856 found it. A region that had skipped ahead after a cut built its folded table without the runs that it had missed, and sent that abroad.
 The other regions took it for a better one than their own, and forgot those runs. Nobody then knew one write's position, so every resend of it ended as `unknown`.
-A table that lacks positions is no longer sent by itself. `a_snapshot_says_whether_it_lacks_positions` shows that such a table is recognised. Only the seed showed that it is then withheld, and a seed lasts for one version of the code.
+A table that lacks positions is no longer sent by itself. The test is `a_snapshot_that_lacks_positions_is_not_sent_abroad`, which fails without the fix.
 
 ## What is left
 A rebase can still carry such a table to any holders that lag, and a holder that skipped ahead can build one. Either claims its whole reach, so the holder refuses a complete table of the same reach, and forgets its runs.
-If no complete table is left anywhere, resends of that write stay `unknown`. It does not run twice. This was found by reading, and has not been seen. Such a table should keep its older reach, as a checkpoint with gaps does.
+If no complete table is left anywhere, resends of that write stay `unknown`. It does not run twice. This was found by reading, and has not been seen.
+
+The obvious fix is that such a table keeps its older reach, as a checkpoint with gaps does. By reading, that is unsafe alone. A holder's snapshot must never be older than its first batch, and a rebase has skipped the batches in between.
+So that holder could never bring the snapshot to the end of an epoch, and a rebuild that needed it would wait for ever. A fix must say separately that a table lacks positions, and merge a complete one into it, which changes a format.

@@ -4,8 +4,11 @@
 //! The table is a function of the verdicts alone, so it is the same whether a certifier made them
 //! or adopted them.
 //!
-//! **An erasure drops the values of every earlier outcome,** since they may be the erased entity's.
-//! Resends lose them at once. The bytes go as the next checkpoint is encoded, so no verdict waits for that.
+//! **An erasure drops the values of every earlier outcome that may show the erased entity's.**
+//! Resends lose them at once. The bytes go as the next checkpoint is encoded, so no verdict waits for
+//! that, and the erasure is then forgotten. A resend gets the same whenever checkpoints are taken.
+
+use std::sync::Arc;
 
 use bytes::Bytes;
 use meridian_model::api::IdempotencyKey;
@@ -13,7 +16,7 @@ use meridian_model::{LogTime, Outcome, Position, codec};
 use meridian_protocol::flat::{FlatVerdict, FlatWrite};
 use meridian_protocol::planted::Bug;
 use meridian_protocol::{CorrelationId, DenialReason};
-use meridian_replication::{DedupResult, DedupTable, MemorySize, Refusals};
+use meridian_replication::{DedupResult, DedupTable, Erasures, MemorySize, Refusals};
 use serde::{Deserialize, Serialize};
 
 /// The memory of a `Box<Bytes>`, without its contents.
@@ -40,14 +43,28 @@ impl StoredOutcome {
         Some(Self::Other(Box::new(codec::encode(&result))))
     }
 
-    fn result(&self, last_erasure: Position) -> Result<Outcome, DenialReason> {
+    fn result(&self, erasures: &[&Erasures]) -> Result<Outcome, DenialReason> {
         match self {
             Self::Committed(position) => Ok(Outcome::Committed { position: *position }),
             Self::Other(bytes) => match codec::decode_prefix(bytes).expect("`of` encoded it") {
-                Ok::<Outcome, _>(it) if it.position() < last_erasure => Ok(it.without_values()),
+                Ok::<Outcome, _>(it) if erasures.iter().any(|some| may_show_erased(&it, some)) => {
+                    Ok(it.without_values())
+                }
                 result => result,
             },
         }
+    }
+}
+
+fn may_show_erased(outcome: &Outcome, erasures: &Erasures) -> bool {
+    match outcome {
+        Outcome::Committed { .. } | Outcome::Expired { .. } => false,
+        // Each value was committed to the entity that its conflict names.
+        Outcome::Rejected { position, conflicts, .. } => {
+            conflicts.iter().any(|it| erasures.has_after(&it.entity, *position))
+        }
+        // Its own writes may have copied a value from an entity that it does not name.
+        Outcome::Declined { position, .. } => erasures.has_any_after(*position),
     }
 }
 
@@ -59,8 +76,8 @@ impl MemorySize for StoredOutcome {
         }
     }
 
-    fn drop_values_before(&mut self, erasure: Position) {
-        let result = self.result(erasure);
+    fn drop_erased_values(&mut self, erasures: &Erasures) {
+        let result = self.result(&[erasures]);
         if let Self::Other(bytes) = self {
             let mut rest = Vec::from(codec::encode(&result));
             assert!(rest.len() <= bytes.len(), "an outcome is no longer without its values");
@@ -75,12 +92,12 @@ pub(crate) struct Outcomes {
     pub table: DedupTable<StoredOutcome>,
     /// The sends that were denied for lack of quota, so that no duplicate of one can commit later.
     refusals: Refusals,
-    /// A checkpoint has no value from before an erasure, so it needs neither of these.
+    /// Since the last checkpoint was started. A checkpoint has no erased value, so it needs none.
     #[serde(skip)]
-    last_erasure: Position,
-    /// The last erasure whose values a checkpoint has been told to drop.
+    erasures: Erasures,
+    /// Earlier ones, until a checkpoint has finished dropping their values.
     #[serde(skip)]
-    dropped_before: Position,
+    being_dropped: Arc<Erasures>,
 }
 
 impl Outcomes {
@@ -88,7 +105,7 @@ impl Outcomes {
     pub(crate) fn lookup(&self, key: &IdempotencyKey) -> Option<Result<Outcome, DenialReason>> {
         match self.table.lookup(key) {
             DedupResult::New => None,
-            DedupResult::Seen(first) => Some(first.result(self.last_erasure)),
+            DedupResult::Seen(first) => Some(first.result(&[&self.erasures, &self.being_dropped])),
             DedupResult::Reused => Some(Err(DenialReason::IdReused)),
             DedupResult::TooOld => Some(Err(DenialReason::TooOld)),
         }
@@ -110,7 +127,7 @@ impl Outcomes {
     #[inline]
     pub(crate) fn note_write(&mut self, position: Position, write: FlatWrite<'_>) {
         if write.is_erasure() && !Bug::KeepErasedOutcomes.is_planted() {
-            self.last_erasure = position;
+            self.erasures.add(String::from_utf8_lossy(write.entity).into(), position);
         }
     }
 
@@ -133,8 +150,16 @@ impl Outcomes {
     /// Starts a snapshot of this value's encoding, followed by that of `more`.
     pub(crate) fn start_snapshot(&mut self, more: &impl Serialize) {
         self.table.start_snapshot(&(&self.refusals, more));
-        if std::mem::replace(&mut self.dropped_before, self.last_erasure) < self.last_erasure {
-            self.table.drop_values_in_snapshot(self.last_erasure);
+        // The last snapshot may have been abandoned.
+        self.erasures.add_all(&self.being_dropped);
+        self.being_dropped = Arc::new(std::mem::take(&mut self.erasures));
+        if !self.being_dropped.is_empty() {
+            self.table.drop_values_in_snapshot(&self.being_dropped);
         }
+    }
+
+    /// Encodes about this much more of the snapshot, and returns it if it is finished.
+    pub(crate) fn continue_snapshot(&mut self, bytes: usize) -> Option<Vec<u8>> {
+        self.table.continue_snapshot(bytes).inspect(|_| self.being_dropped = Arc::default())
     }
 }

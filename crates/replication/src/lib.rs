@@ -29,8 +29,8 @@ mod vouching;
 pub use catch_up::CatchUpCredit;
 pub use catch_up_pace::CatchUpPace;
 pub use dedup::{
-    DedupResult, DedupTable, IDS_KEPT_FOR, MemorySize, OutcomePass, Refusals, SESSIONS_BYTES,
-    TableDecoder,
+    DedupResult, DedupTable, Erasures, IDS_KEPT_FOR, MemorySize, OutcomePass, Refusals,
+    SESSIONS_BYTES, TableDecoder,
 };
 pub use disk_queue::DiskQueue;
 pub use divergence::Dissenters;

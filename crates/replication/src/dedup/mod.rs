@@ -14,6 +14,7 @@
 
 mod by_age;
 mod entries;
+mod erasures;
 mod forgetting;
 mod in_steps;
 mod prefetch;
@@ -29,12 +30,13 @@ use std::collections::BTreeMap;
 use foldhash::fast::RandomState;
 use indexmap::IndexMap;
 use meridian_model::api::{CallerAddress, IdempotencyKey};
-use meridian_model::{Key, LogExtent, LogTime, Position, RequestId};
+use meridian_model::{Key, LogExtent, LogTime, RequestId};
 use meridian_protocol::DenialReason;
 use meridian_protocol::planted::Bug;
 use meridian_protocol::status::{DedupStatus, QuotaUse};
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
 
+pub use self::erasures::Erasures;
 pub use self::forgetting::IDS_KEPT_FOR;
 pub use self::in_steps::{OutcomePass, TableDecoder};
 pub use self::quota::SESSIONS_BYTES;
@@ -54,8 +56,8 @@ pub trait MemorySize: Serialize {
         0
     }
 
-    /// Drops its values, if it is from before an erasure at this position. Its weight must not change.
-    fn drop_values_before(&mut self, _erasure: Position) {}
+    /// Drops its values, if any may be one that these have erased. Its weight must not change.
+    fn drop_erased_values(&mut self, _erasures: &Erasures) {}
 }
 
 #[derive(Debug, PartialEq, Eq)]

@@ -7,12 +7,13 @@
 
 use std::collections::BTreeMap;
 use std::ops::Range;
+use std::sync::Arc;
 
-use meridian_model::{Key, Position, codec};
+use meridian_model::{Key, codec};
 use serde::Serialize;
 
 use super::session::ClientSession;
-use super::{DedupTable, MemorySize, QuotaAccount};
+use super::{DedupTable, Erasures, MemorySize, QuotaAccount};
 
 #[derive(Debug)]
 pub(super) struct IncrementalSnapshot {
@@ -32,7 +33,7 @@ struct AccountCursor {
     /// What those of them that have changed used to be.
     originals: BTreeMap<usize, Vec<u8>>,
     /// See [`DedupTable::drop_values_in_snapshot`].
-    erasure: Option<Position>,
+    erasures: Option<Arc<Erasures>>,
 }
 
 impl IncrementalSnapshot {
@@ -44,8 +45,10 @@ impl IncrementalSnapshot {
         (client, session): (&Key, &mut ClientSession<T>),
     ) {
         let account = self.accounts.get_mut(account).filter(|it| it.sessions.contains(&index));
-        if let Some(AccountCursor { originals, erasure, .. }) = account {
-            originals.entry(index).or_insert_with(|| encode(&(client, session.after(*erasure))));
+        if let Some(AccountCursor { originals, erasures, .. }) = account {
+            originals
+                .entry(index)
+                .or_insert_with(|| encode(&(client, session.after(erasures.as_deref()))));
         }
     }
 
@@ -79,7 +82,7 @@ impl AccountCursor {
                 None => {
                     let (client, session) =
                         account.clients.get_index_mut(index).expect("none has been removed");
-                    codec::encode_into(&(client, session.after(self.erasure)), encoded);
+                    codec::encode_into(&(client, session.after(self.erasures.as_deref())), encoded);
                 }
             }
         }
@@ -87,9 +90,9 @@ impl AccountCursor {
 }
 
 impl<T: MemorySize> ClientSession<T> {
-    fn after(&mut self, erasure: Option<Position>) -> &Self {
-        if let Some(erasure) = erasure {
-            self.entries_mut().for_each(|entry| entry.outcome.drop_values_before(erasure));
+    fn after(&mut self, erasures: Option<&Erasures>) -> &Self {
+        if let Some(erasures) = erasures {
+            self.entries_mut().for_each(|entry| entry.outcome.drop_erased_values(erasures));
         }
         self
     }
@@ -115,16 +118,16 @@ impl<T: MemorySize> DedupTable<T> {
         let accounts = self.accounts.iter().map(|(name, account)| {
             let start = encode(&(name, account.quota, &account.usage, account.clients.len()));
             let (sessions, originals) = (0..account.clients.len(), BTreeMap::new());
-            (name.clone(), AccountCursor { start, sessions, originals, erasure: None })
+            (name.clone(), AccountCursor { start, sessions, originals, erasures: None })
         });
         self.snapshot = Some(IncrementalSnapshot { encoded, accounts: accounts.collect(), end });
     }
 
-    /// Has the snapshot that has just been started [drop values](MemorySize::drop_values_before) as it
+    /// Has the snapshot that has just been started [drop values](MemorySize::drop_erased_values) as it
     /// goes, both from itself and from the table.
-    pub fn drop_values_in_snapshot(&mut self, erasure: Position) {
+    pub fn drop_values_in_snapshot(&mut self, erasures: &Arc<Erasures>) {
         let accounts = self.snapshot.iter_mut().flat_map(|it| it.accounts.values_mut());
-        accounts.for_each(|cursor| cursor.erasure = Some(erasure));
+        accounts.for_each(|cursor| cursor.erasures = Some(erasures.clone()));
     }
 
     pub fn has_snapshot(&self) -> bool {

@@ -209,14 +209,14 @@ impl Oracle {
     }
 
     fn check_global_ack(&mut self, open: &OpenCall, told: &Outcome) {
-        let last_erasure = self.state.erasures.last().copied();
         let (op, operation) = self.operation(OperationId::of_call(&open.call));
         // Even a first send may be answered for a copy of it.
-        let first = operation.outcome.as_ref();
-        let remembered = |erasure| first.map(|first| as_remembered(first, erasure));
+        let first = operation.outcome.clone();
+        let is_erased = first.as_ref().is_some_and(|it| self.state.may_show_erased(it));
+        let remembered = |is_erased| first.as_ref().map(|first| as_remembered(first, is_erased));
         let logged = match told.omits_values() {
-            true => [None, last_erasure].map(remembered),
-            false => [first.cloned(), None],
+            true => [false, is_erased].map(remembered),
+            false => [first.clone(), None],
         };
         let is_logged = logged.contains(&Some(told.clone()));
         assert!(is_logged, "the answer to {op:?} is not in the log: {told:?}, not {logged:?}");

@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use meridian_model::api::{Call, IdempotencyKey};
-use meridian_model::{Decline, Key, LogExtent, Outcome, Peer, Position, Region, RequestId, Value};
+use meridian_model::{Decline, Key, LogExtent, Outcome, Peer, Region, RequestId, Value};
 use meridian_protocol::disk::TapeId;
 use meridian_protocol::records::{self, StripeLength};
 use meridian_protocol::{Message, TapeMessage};
@@ -135,8 +135,8 @@ impl Oracle {
 }
 
 /// What a resend gets. No outcome here names enough fields to be cut short.
-pub(super) fn as_remembered(first: &Outcome, last_erasure: Option<Position>) -> Outcome {
-    let (mut outcome, is_before_erasure) = (first.clone(), Some(first.position()) < last_erasure);
+pub(super) fn as_remembered(first: &Outcome, is_before_erasure: bool) -> Outcome {
+    let mut outcome = first.clone();
     let (values, omitted): (Vec<&mut Option<Value>>, _) = match &mut outcome {
         Outcome::Rejected { conflicts, values_omitted, .. } => {
             (conflicts.iter_mut().map(|conflict| &mut conflict.value).collect(), values_omitted)

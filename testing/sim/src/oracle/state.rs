@@ -5,7 +5,9 @@
 use std::collections::BTreeMap;
 
 use meridian_model::query::{Cell, Change, ChangeEvent, EntityState, KeyFilter, Search};
-use meridian_model::{Attributes, Field, Key, Position, Selection, Value, ValueRef, Write};
+use meridian_model::{
+    Attributes, Field, Key, Outcome, Position, Selection, Value, ValueRef, Write,
+};
 
 use super::order;
 use super::rights::is_inside;
@@ -30,6 +32,17 @@ impl OracleState {
         }
         self.erasures.extend(entry.writes.iter().any(Write::is_erasure).then_some(entry.position));
         self.entries.push(entry);
+    }
+
+    /// Whether an entity that its values may have come from has been erased since.
+    pub(super) fn may_show_erased(&self, outcome: &Outcome) -> bool {
+        let sources = match outcome {
+            Outcome::Rejected { conflicts, .. } => conflicts.iter().map(|it| &it.entity).collect(),
+            Outcome::Declined { .. } => self.histories.keys().collect(),
+            _ => Vec::new(),
+        };
+        let mut writes = sources.into_iter().filter_map(|it| self.histories.get(it)).flatten();
+        writes.any(|(at, write)| *at > outcome.position() && write.is_erasure())
     }
 
     /// As it would be after a purge through this position.
