@@ -104,20 +104,25 @@ fn fed_from_afar(plan: &ClusterPlan) -> usize {
     nodes.map(|node| node.roles.iter().filter(|role| is_stray(&node.roles, role)).count()).sum()
 }
 
+/// How many machines lack something, apart from those that run only a hub.
+fn workers_short(plan: &ClusterPlan) -> usize {
+    let workers = plan.assignments.iter().filter(|it| it.roles != [(RoleName::Hub, RoleKind::Hub)]);
+    workers.filter(|it| Resource::ALL.iter().any(|of| it.utilization(*of) > 1.0)).count()
+}
+
 #[test]
 fn the_machines_that_it_asks_for_are_enough_and_one_fewer_are_short_or_feed_a_store_from_afar() {
     for (cores, disk_gb) in [(8, 200), (4, 22), (2, 8), (1, 22)] {
         let (input, size) = (PlanInput::new(ExpectedLoad::PEAK), MachineSize { cores, disk_gb });
         let plan = plan_for_size(ClusterId(1), &input, &REGIONS, size).unwrap();
-        let mut others =
-            plan.assignments.iter().filter(|it| it.roles != [(RoleName::Hub, RoleKind::Hub)]);
-        assert!(others.all(|it| Resource::ALL.iter().all(|of| it.utilization(*of) <= 1.0)));
-        assert_eq!(plan.shortages.is_empty(), cores > 1, "a hub needs two cores at the peak");
+        assert_eq!(workers_short(&plan), 0);
+        // A hub needs two cores at the peak.
+        assert_eq!(short_of(&plan), Vec::from_iter((cores == 1).then_some(Resource::Cores)));
         assert!(plan.shape.stripes <= 16);
         let input = PlanInput { spread: true, copies: Some(plan.shape.copies), ..input };
         let fewer = vec![vec![size; plan.assignments.len() / 3 - 1]; 3];
         let fewer = plan_regions(&input, &fewer).unwrap();
-        assert!(!fewer.shortages.is_empty() || fed_from_afar(&fewer) > fed_from_afar(&plan));
+        assert!(workers_short(&fewer) > 0 || fed_from_afar(&fewer) > fed_from_afar(&plan));
     }
 }
 
