@@ -47,6 +47,9 @@ def giving_only_first_pages(gateway: str) -> Iterator[str]:
             self.answer(answer.status_code, answer.content)
 
         def do_GET(self) -> None:
+            # After one slow answer, a client sends nothing more until this succeeds.
+            if self.path == "/livez":
+                return self.answer(200)
             if "snapshot=true" not in self.path or "page=" in self.path:
                 return self.answer(503)
             with httpx.stream("GET", gateway + self.path, timeout=PATIENCE) as stream:

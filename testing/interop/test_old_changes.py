@@ -3,7 +3,6 @@
 import fcntl
 import json
 import shutil
-import tempfile
 from collections.abc import Iterator
 from pathlib import Path
 
@@ -17,7 +16,8 @@ from test_old_data import Comparison, assert_covers, unpack
 @pytest.fixture(params=RELEASES[1:])
 def folder(request: pytest.FixtureRequest, tmp_path: Path) -> Iterator[Path]:
     """A changed cluster's addresses are fixed, so all runs on one machine take turns."""
-    with Path(tempfile.gettempdir(), "meridian-old-changes.lock").open("w") as lock:
+    # Not in `TMPDIR`, since `cargo xtask` gives each run its own.
+    with Path("/tmp/meridian-old-changes.lock").open("w") as lock:
         fcntl.flock(lock, fcntl.LOCK_EX)
         yield tmp_path / request.param
     for path in tmp_path.glob("*/*/"):
