@@ -54,7 +54,7 @@ def test_an_archive_opens_though_a_file_of_its_index_is_cold(s3, own, node, life
     Process.start(node)
     has_opened = lambda: len(node.logged('"ready"')) > 1  # noqa: E731
     eventually("it opens or keeps trying", lambda: has_opened() or lifecycle.refusals > 2)
-    assert node.is_healthy(), "the archive does not open"
+    eventually("the archive opens", node.is_healthy)
     position = node.client().write(update("b").set(n=1))
     lifecycle.cold = None
     assert history(node.client(), "b") == [(position, {"n": 1})]
@@ -68,12 +68,15 @@ def test_a_cold_object_does_not_stop_the_retention_in_silence(s3, own, node, lif
         write_and_save(node)
         return has_trimmed() or lifecycle.refusals > 1
 
+    def complaint():
+        problems = str(node.run("status")["problems"])
+        return problems if "delete old history" in problems else ""
+
     lifecycle.cold = min(key for key in s3.list(own) if key.endswith(".parquet"))
     node.run("retention", "set", "5s")
     eventually("it trims or keeps trying", has_tried)
-    problems = str(node.run("status")["problems"])
-    assert "delete old history" in problems, "nothing is deleted, and nothing says so"
-    assert lifecycle.cold in problems
+    # The proxy and the bucket see what a compaction does before that ends, and `status` only after.
+    assert lifecycle.cold in eventually("`status` says that nothing is deleted", complaint)
     lifecycle.cold = None
     eventually("it trims", lambda: write_and_save(node) or has_trimmed())
-    assert "delete old history" not in str(node.run("status")["problems"])
+    eventually("`status` no longer says so", lambda: not complaint())
