@@ -24,7 +24,7 @@ impl Hub {
         let LiveCalls { transactions, gets } = &mut self.live_calls;
         gets.observe(get, is_merging);
         let verdict = self.flow.log.verdict_time.filter(|_| is_open);
-        verdict.inspect(|verdict| transactions.observe(get + *verdict, is_merging));
+        verdict.inspect(|verdict| transactions.observe(get.saturating_add(*verdict), is_merging));
         let slowdown = if is_open { verdict.and(transactions.ratio()) } else { gets.ratio() };
 
         let (regions, leader) = (self.backlogs.paced(now), self.merger.group.leader());
