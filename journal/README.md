@@ -76,6 +76,7 @@ Triples are east / central / west, in ms. The least that physics allows a commit
 - [a-backlog-in-portions](a-backlog-in-portions.md): a backlog's receiver paces its own disk, and senders have no controllers.
 - [a-merge-on-busy-machines](a-merge-on-busy-machines.md): late threads held shipping and the stores back; a lower ceiling does not save the tail.
 - [the-cut-on-the-advised-cluster](the-cut-on-the-advised-cluster.md): the ten-minute cut on 99 machines, and why its merge did not yield.
+- [one-pace-for-a-rejoin](one-pace-for-a-rejoin.md): how much slower live calls are sets one pace, for shipping and for folding.
 - [a-hub-that-lags](a-hub-that-lags.md): a returning hub replays only the last seconds, and several folds in a turn.
 - [spare-names](spare-names.md): a client with a request in doubt goes on under another name, so that the awaited outcome is not crowded out.
 - [ids-that-never-ran](ids-that-never-ran.md): the dedup table records which ids it has dropped, so the others can still run.
