@@ -255,6 +255,7 @@ Triples are east / central / west, in ms. The least that physics allows a commit
 - [check-of-the-gateway-and-the-runner](check-of-the-gateway-and-the-runner.md): the divided gateway and the new test runner, compared with what they replaced.
 - [check-of-marks-and-sessions](check-of-marks-and-sessions.md): the independent check of `as_of`, the table of sessions, shedding and the tutorial.
 - [check-of-the-promises-in-edition-3](check-of-the-promises-in-edition-3.md): the independent check of rounds, chains, slow machines, the upgrade from 0.3.0 and erasure, under load.
+- [last-check-of-the-promises](last-check-of-the-promises.md): the independent check of erasure through every interface, of resends across a rebuild, and of all the promises after the last changes.
 - [check-of-the-changed-tests](check-of-the-changed-tests.md): a second reading of the tests that changed after 3f7af937, and of two new rules that decide verdicts.
 - [check-of-the-tests-changed-with-erasure](check-of-the-tests-changed-with-erasure.md): the same for the tests that changed after efe6a0d6, with the races in the new ones.
 - [checks-from-outside](checks-from-outside.md): what each independent check ran and found, up to 953ad49e.
