@@ -4,7 +4,7 @@
 mod json;
 
 use std::collections::BTreeMap;
-use std::sync::Mutex;
+use std::sync::{Arc, Mutex, Weak};
 use std::time::{Duration, Instant};
 
 use meridian_admin::http::{AdminConnection, HttpEndpoint};
@@ -19,12 +19,18 @@ use crate::lock;
 const CONNECTIONS: usize = 10;
 /// An answer is awaited this long after its deadline, so that its connection can be used again.
 const GRACE: Duration = Duration::from_secs(1);
+/// A connection is closed once it has been idle for between one and two of these. After a burst, the callers' full
+/// pools would otherwise keep all of their token's connections, and a caller that has none could never connect.
+const IDLE_FOR: Duration = Duration::from_secs(2);
+
+/// Each connection, and since when it has been idle. The newest is last.
+type IdleConnections = Mutex<Vec<(Instant, AdminConnection)>>;
 
 pub(super) struct HttpCaller {
     address: String,
     credentials: Option<Credentials>,
     places: Semaphore,
-    idle: Mutex<Vec<AdminConnection>>,
+    idle: Arc<IdleConnections>,
     /// That of the latest answer.
     stamp: Mutex<Stamp>,
     /// The stamps of the requests that may have taken effect, by sequence. A later refusal does not settle one.
@@ -36,11 +42,13 @@ impl HttpCaller {
     pub(super) fn new(cluster: &Cluster, stamp: Stamp, is_dispatcher: bool, number: u32) -> Self {
         let gateways = cluster.gateways_for(stamp.region, is_dispatcher);
         let host = cluster.host(gateways[number as usize % gateways.len()]);
+        let idle = Arc::default();
+        tokio::spawn(close_idle(Arc::downgrade(&idle)));
         Self {
             address: cluster.nodes()[host.expect("a gateway has a node")].api.clone(),
             credentials: cluster.credentials().cloned(),
             places: Semaphore::new(CONNECTIONS),
-            idle: Mutex::default(),
+            idle,
             stamp: stamp.into(),
             in_doubt: Mutex::default(),
         }
@@ -89,12 +97,12 @@ impl HttpCaller {
         if place.is_err() || timeout.as_millis() == 0 {
             return Err(Error::new(Code::Overloaded, "no connection was free in time"));
         }
-        let mut connection = lock(&self.idle).pop().unwrap_or_default();
+        let mut connection = lock(&self.idle).pop().map(|(_, it)| it).unwrap_or_default();
         let server =
             HttpEndpoint { address: &self.address, credentials: self.credentials.as_ref() };
         let body = Some(call.body(timeout));
         let answer = connection.request(server, call.path, body, timeout + GRACE).await;
-        lock(&self.idle).push(connection);
+        lock(&self.idle).push((Instant::now(), connection));
         let no_answer = |why: String| Error::new(call.code_if_unanswered(), why);
         let (status, body) = answer.map_err(|error| no_answer(format!("{error:#}")))?;
         let answer = call.answer(status, &body);
@@ -102,5 +110,14 @@ impl HttpCaller {
             Ok(_) if Instant::now() > deadline => Err(no_answer("the answer came too late".into())),
             answer => answer,
         }
+    }
+}
+
+/// Runs until the caller has been dropped.
+async fn close_idle(connections: Weak<IdleConnections>) {
+    loop {
+        tokio::time::sleep(IDLE_FOR).await;
+        let Some(connections) = connections.upgrade() else { return };
+        lock(&connections).retain(|(since, _)| since.elapsed() < IDLE_FOR);
     }
 }
