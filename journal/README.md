@@ -142,6 +142,7 @@ Triples are east / central / west, in ms. The least that physics allows a commit
 - [shedding-at-the-client](shedding-at-the-client.md): a gateway tells each token what share of its calls to keep back. *The stores' grants could not go.*
 - [crowded-gateways](crowded-gateways.md): a gateway that is busier than its peers hands clients over, and helper threads read only a turn ahead.
 - [counting-overload-code](counting-overload-code.md): the files that deal with overload, and what fails without each mechanism. *The aim of 4,000 lines is missed.*
+- [rules-against-their-absence](rules-against-their-absence.md): 36 rules of overload were each switched off. *All but two small ones were needed.*
 - [three-times-capacity](three-times-capacity.md): a congestion window in the client, and reads that yield to transactions.
 - [full-disks](full-disks.md): budgets come from the real disk, and a full one is waited out.
 - [trimming-by-growth](trimming-by-growth.md): a log is trimmed, and stores save, when the space is wanted.

@@ -80,7 +80,7 @@ So the first rise is now 30% a round. And a burst is now told from a stall by wh
 | 5 s, with a quarter of the clients on HTTP | | 105; 77; 86 |
 
 The builds were not run alternately, and up to four trials shared the machine, on separate cores. **The run at 72% was low throughout, and was not traced.** In an earlier trace west's gateways were cut to their floor,
-since their writes take three quarters of 300 ms by distance alone. With every client on HTTP, the ramp's run did not end within its 45 s of grace, in four tries of four. That was not traced either.
+since their writes take three quarters of 300 ms by distance alone. With every client on HTTP, the ramp's run did not end within its 45 s of grace, in four tries of four. That was [the benchmark's fault](rules-against-their-absence.md#the-run-over-http-that-did-not-end).
 
 | simulated: the worst 3 s, by seed | deaf callers | listening |
 |---|---|---|
