@@ -21,6 +21,8 @@ At 392a65a0 the same files have their older names, and the client's `link/thrott
 | 392a65a0 | 5,088 | 111 | 1,650; 35 |
 | efe6a0d6 | 6,427 | 137 | 2,345; 50 |
 | dbaa31c3 | 6,490 | 145 | 2,379; 52 |
+| dbaa31c3, by a second script | 6,499 | 145 | 2,382; 52 |
+| c84848c4, by that script | 6,522 | 145 | 2,382; 52 |
 
 The review's list must have been longer, so only the differences here mean anything. One mechanism has gone since efe6a0d6: the gateway's own ledger of memory, for that of `flow::tenant`.
 The simulator now runs that ledger, for requests too. It still runs no pacer, no turns of the session table, and no token's rate.
@@ -42,6 +44,7 @@ Each was switched off alone, under the 217 tests of the gateway's harness, unles
 
 The last row is a gap in the tests more than a finding: no story has a slow stripe leader in every region, or bulk changes on a narrow link. Those four are about 25 lines, since a resource is only a row in a table,
 and nodes of edition 2 still exchange their figures. They were kept.
+[A later trial](rules-against-their-absence.md) of 36 rules showed that the two grants for bulk changes are needed.
 
 ## The design that was not built
 
