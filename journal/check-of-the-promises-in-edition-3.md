@@ -4,7 +4,7 @@ A model that wrote none of the code listed what the brief and the documents prom
 [The list](../testing/audit/promise-list.md) gained promises 30 and 31, and D59 to D69. Promises 2, 3, 7, 13, 17, 18, 27 and 28 had outdated wording there.
 
 **No answer was wrong, no ack was lost, no request ran twice, and no caller was wrongly told that its call had no effect. No purged value was found anywhere.**
-Promise 9 was missed on hot attributes, and that is fixed. `status` gives misleading advice in one case, which was [fixed later](bugs/status-omits-vouch.md).
+Promise 9 was missed on hot attributes, and that is fixed. `status` gives misleading advice in one case, which is only documented.
 
 Everything ran on one machine whose load was 50 to 250. Runs marked *quiet* had eight cores to themselves, shared by the nodes and the load. No time here is a benchmark.
 
@@ -75,7 +75,7 @@ Five minutes of each purge went in keeping the old index for the later pages of 
 | A chain of 24 callers ran either at about 80 commits a second or at about 25, for a whole trial. efe6a0d6 was slow in five trials of eight. | Fixed: readers whose wait had run out became single turns. Eight trials of eight then gave 102 to 124. |
 | A chain falls to the speed of turns if a tenth of its callers are not pipelined, or if its links are often rejected for another entity. | The guide says so. It was not measured again after that fix. |
 | From reading: a stripe replica that was sent a checkpoint during a cut took a dedup table that was ahead of its own tape. | Fixed in 256d8c20, before the change was merged. |
-| A node is wiped and restarted during a cut, and its region then restarts whole. The region rightly waits. But `status` calls that disk a copy, says that the region still takes `regional` writes, and does not advise `vouch`. efe6a0d6 does the same. | [Fixed later.](bugs/status-omits-vouch.md) |
+| A node is wiped and restarted during a cut, and its region then restarts whole. The region rightly waits. But `status` calls that disk a copy, says that the region still takes `regional` writes, and does not advise `vouch`. efe6a0d6 does the same. | **Not fixed.** `vouch` works, and the runbook describes the case. |
 | A node that is put back to a disk from before a purge has the values in its logs again, and `erasure status` cannot tell. A second purge cleared them. A resend of a declined transaction also brings the values that it carries into the hubs' logs. | The guide now says both. |
 | A node that ran for 2 ms in every 25 was named slow, and went on leading the merger for the 17 s that this lasted. With the cores full, a slow node kept its clients, and one was not even named. | Nothing. The bound on stalls held, and the runbook gives the conditions. |
 | Under overload, the Go library's calls with short timeouts often ran out while fetching a stamp: 23,661 in one run. A timeout moves it to another gateway, whose stamp it lacks. | Nothing. They were refused, and had no effect. |

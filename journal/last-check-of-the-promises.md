@@ -4,7 +4,7 @@ A model that wrote none of the code tried what [the check before](check-of-the-p
 Clients recorded what they sent and got while real processes failed, and each record was compared with the log and [the promises](../testing/audit/promise-list.md).
 
 **No answer was wrong, no ack was lost, no request ran twice, no token erased without the right, and no purged value was found.**
-One bug was found and is still open: [a replay of generated data fills a disk](bugs/staged-import-fills-the-disk.md) that has room for a second copy. [The misleading advice of `status`](bugs/status-omits-vouch.md) is fixed.
+One bug was found and is still open: [a replay of generated data fills a disk](bugs/staged-import-fills-the-disk.md) that has room for a second copy. A fix to [the advice of `status`](bugs/status-omits-vouch.md) was withdrawn as unsafe.
 
 Everything ran on one machine whose load was 170 to 500. Runs marked *quiet* had eight cores to themselves. Only they are held to promise 19's bound, and no time here is a benchmark.
 
@@ -47,7 +47,7 @@ It looks inside zstd frames, and first had to find values in the hubs, the strip
 Each backup folder that had once succeeded was restored with the list of erasures, and had exactly its position's state without those entities. That includes the folders that a later run was refused on, because of a reshard, the purge or the retention.
 From the fifth run on, callers also left rejections and declines unsettled that held a person's values, some only through a `copy`. No resend gave such a value after the purge.
 
-These runs came before the whole check. The first three were of 8b72c17b, as were the last two, and the fourth had the fix to `status`.
+These runs came before the whole check. All were of 8b72c17b, but the fourth, which was of a debug build a few commits later.
 
 | run | beside three reshards and the backups | erasures | faults | purged values sought | the purge took |
 |---|---|---|---|---|---|

@@ -1,4 +1,4 @@
-# `status` did not advise `vouch` beside an emptied disk
+# `status` does not advise `vouch` beside an emptied disk
 
 ## How it showed
 A node was emptied and restarted during a cut, and then its whole region restarted. The region rightly waited to be compared with the others, and took no writes.
@@ -7,9 +7,13 @@ But `status` only called that node's disks copies, and said that the region stil
 ## Cause
 A stripe's replica that restarts before it has been refilled counts as a copy. Any copy in a region hid the finding that the region is waiting, because a region that was restored from copies must never be vouched for.
 
-## Fix
-Copies hide that finding only if they are on several nodes. One node's copy is checked by its peers, once they have stopped waiting. The advice to vouch is still only for an operator who is sure that no disk was put back, and the copy is listed first.
-The advice for a cut no longer promises writes whatever else is wrong.
+## A fix that was withdrawn
+In 90f9dfd1, copies hid that finding only if they were on several nodes. That gave the right advice in this case, on a demo too. A second reader found that it could also give unsafe advice:
 
-## Test
-`copied_disks_on_one_node_do_not_hide_that_its_region_waits_after_a_restart`, in `crates/admin/src/diagnosis.rs`. The case was also run on a demo, before and after the fix.
+- `status` cannot tell an emptied disk from one that was rolled back, and `vouch` makes either count in full.
+- It counted only the nodes that were reported as copies. A cut-off hub on a copied disk is reported as cut off, and a silent node says nothing, so a region with several copies could seem to have one.
+
+Unsafe advice is worse than none, so the change was reverted. Only its new wording stayed: the advice for a cut no longer promises writes whatever else is wrong.
+
+## Not fixed
+A replica's status would have to say whether its disk is a copy, or was only being refilled when it restarted. Until then the runbook describes the case.

@@ -82,16 +82,10 @@ pub fn diagnose(cluster: &Cluster, symptoms: Vec<Symptom>) -> Vec<Finding> {
     for symptom in symptoms {
         groups.entry((symptom.cause, symptom.region)).or_default().push(symptom);
     }
-    // One node's copy, which may only be an emptied disk, is checked by its peers once they stop waiting.
-    let has_copies_on_several_nodes = |region| {
-        let copies = groups.get(&(Cause::Restored, region));
-        copies.is_some_and(|all| all.iter().any(|it| it.node != all[0].node))
-    };
     let is_explained = |cause: Cause, region| {
         let has = |root: &Cause| groups.contains_key(&(*root, region));
         cause.root_causes().iter().any(has)
             || cause.root_causes().contains(&Cause::CutOff) && has(&Cause::Isolated)
-            || cause == Cause::Uncompared && has_copies_on_several_nodes(region)
             || cause.follows_from_a_fork() && has(&Cause::Diverged)
             || cause.follows_from_a_stranded_replica() && has(&Cause::Stranded)
             || cause == Cause::NoDonor && groups.contains_key(&(Cause::NoCopyLeft, None))
@@ -204,7 +198,7 @@ impl Cause {
             Self::OldCopies => &[Self::Forked],
             Self::NoDonor => &[Self::CutOff],
             Self::Restored => &[Self::Forked, Self::OldCopies],
-            Self::Uncompared => &[Self::Destroyed, Self::Forked, Self::OldCopies],
+            Self::Uncompared => &[Self::Destroyed, Self::Forked, Self::OldCopies, Self::Restored],
             Self::CutOff | Self::MostlyEmpty => &[Self::Destroyed],
             _ => &[],
         }
@@ -490,19 +484,6 @@ mod tests {
         let headlines: Vec<_> = found.iter().map(|it| (it.headline.as_str(), it.count)).collect();
         let cut = "west is cut off from the other regions";
         assert_eq!(headlines, [(cut, 2), ("Behind the log on east-1", 1)]);
-    }
-
-    #[test]
-    fn copied_disks_on_one_node_do_not_hide_that_its_region_waits_after_a_restart() {
-        let advises_vouch = |copied: &[usize]| {
-            let copies = copied.iter().map(|node| (Restored, *node));
-            let waits = [(Uncompared, 6), (Uncompared, 7), (CutOff, 6)];
-            let found = findings(&Vec::from_iter(copies.chain(waits)));
-            assert_eq!(found[0].count, copied.len());
-            found.iter().any(|it| it.advice.contains("`meridian vouch west`"))
-        };
-        assert!(advises_vouch(&[7, 7]));
-        assert!(!advises_vouch(&[7, 8]));
     }
 
     #[test]
