@@ -65,6 +65,12 @@ def has_a_bookmark_past_zero(r: Replay, row: dict) -> bool:
     )
 
 
+def needs_each_conflict(row: dict) -> bool:
+    """A list that was cut short may lack any, and an entity's removal stands for its attributes."""
+    names = [it["attribute"] for it in row["got"].get("conflicts", [])]
+    return len(names) > 1 and None not in names and not row["got"].get("truncated")
+
+
 def plants(r):
     late = r.positions[len(r.positions) // 2]
     is_late = lambda row: (row["got"]["position"] or 0) > late
@@ -196,12 +202,7 @@ def plants(r):
     yield (
         "a rejection that leaves out a write",
         checks.rejections_tell_all,
-        answer(
-            r,
-            "transact",
-            lambda row: len(row["got"].get("conflicts", [])) > 1,
-            lambda got: got["conflicts"].pop(),
-        ),
+        answer(r, "transact", needs_each_conflict, lambda got: got["conflicts"].pop()),
     )
     yield (
         "a share that skips",
