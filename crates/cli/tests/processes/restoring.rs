@@ -143,8 +143,11 @@ async fn a_word_for_a_moved_region_does_not_hold_for_its_backup() {
 async fn a_region_with_one_machine_down_and_one_restarted_waits_and_status_names_the_command() {
     let demo = DemoProcess::start();
     let east = demo.gateway("east-1");
-    demo.fault("kill east-3");
+    // A member that has died is suspended in half a second, and a silent one only after a minute.
+    demo.fault("pause east-3");
+    assert!(demo.problems().await.iter().any(|it| it.contains("east-3 does not answer")));
     demo.fault("kill east-2");
+    demo.fault("kill east-3");
     let _running = start(&demo, "east-2", "");
     let advises = async || {
         let status = demo.command("status").to_string();
