@@ -112,7 +112,12 @@ pub(crate) async fn balance(transport: Arc<Transport>) {
             if sessions.apart > 0 && roles.apart == 1 {
                 roles.calm_windows = 0;
             }
+            let was_shared = roles.apart == 0;
             roles.review(threads, shared, &others).await;
+            // The gateway takes a queue with it, which would fill its own thread next.
+            if was_shared && roles.apart > 0 {
+                sessions.apart = 1;
+            }
             movable().for_each(|it| {
                 it.set_apart(others.iter().take(roles.apart).any(|own| *own == it.own))
             });
