@@ -180,6 +180,7 @@ Triples are east / central / west, in ms. The least that physics allows a commit
 - [fewer-turns-together](fewer-turns-together.md): what cells, threads by load and the cadence gained on one machine, and why that is far from half.
 - [rounds-by-load](rounds-by-load.md): a busy thread's rounds grow to 2 ms; what the tail on one machine was; and the distance from the roofline. *No thread of a node was full.*
 - [the-third-edition-timed](the-third-edition-timed.md): the ordinary build against 0.3.0 on a new seed and on a noisy fleet, and which aims it misses. *Its figures supersede those of rounds-by-load.*
+- [the-first-second](the-first-second.md): the balancer helps a swamped thread sooner, and takes lent sessions back; and where the time goes. *A build that seemed slower on full cores was not.*
 - [congestion-control](congestion-control.md): BBR stalls every long link once in ten seconds.
 - [receive-window](receive-window.md): a long link is ready before its load comes.
 - [transport-and-threads](transport-and-threads.md): a task for each role and link. *Beyond one core, superseded by seats-and-rounds.*

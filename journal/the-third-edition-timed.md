@@ -46,7 +46,7 @@ The callers at 0.3 do not ask for chains, so a fifth of their hot transactions m
 The calls that failed there were nearly all `refused` in the old build: 50, 87 and 24, with one `unknown`. In the new build 8, 2 and 22 were `refused`, 20, 6 and 51 were `unknown`, and two were given up. That shift is [a known price of rehearsals](rehearsals.md).
 
 **At 0.3 the new build's runs are of two kinds, and the cause has not been traced.** Two took 1.6 to 1.8 more cores than the third, and were 9 to 11 ms slower in the median second, so the first second is not the whole cause.
-A guess is that their gateways kept their sessions lent. That costs about 1.1 cores, and [the run on a disk](rounds-by-load.md#together), which did so, had much the same p50, p99 and gets. The threads' figures were not kept, so this is not confirmed.
+A guess is that their gateways kept their sessions lent. That costs about 1.1 cores, and [the run on a disk](rounds-by-load.md#together), which did so, had much the same p50, p99 and gets. The threads' figures were not kept. [A later trace](the-first-second.md) confirmed that guess, and found the tail in the first second.
 
 [The earlier comparison](rounds-by-load.md#together) had 0.77 and 0.69 of the cores, and no run of the slow kind in memory. It had `codegen-units = 1`, [a patch that was not kept](swamped-thread.patch), the workload's own seed and an earlier commit. Which of those matters is not known.
 
