@@ -240,6 +240,7 @@ Triples are east / central / west, in ms. The least that physics allows a commit
 - [relays](relays.md): latency and cuts, applied from outside the nodes.
 - [progress-on-processes](progress-on-processes.md): sick machines and far regions, against the clock.
 - [ci-time](ci-time.md): the checks run side by side, and those that go by the clock have cores of their own.
+- [races-in-the-interop-tests](races-in-the-interop-tests.md): adding one kind of delay at a time found more of them than running the suite again.
 - [tests-that-fail-now-and-then](tests-that-fail-now-and-then.md): two that were wrong, and those that need a quiet machine.
 - [loosened-tests](loosened-tests.md): a second reading of each test that was made easier to pass.
 - [benchmark](benchmark.md): where the obvious way to measure gives a wrong figure.
