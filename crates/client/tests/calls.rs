@@ -31,14 +31,30 @@ async fn start() -> (TestCluster, Client, Client) {
     (cluster, own, rival)
 }
 
+/// The first client has done `first`, and then made a regional write that was acked before its merge.
+/// If the merge wins that race, the gateway rightly gives a bookmark with no unmerged block.
+async fn start_with_unmerged_write<T>(first: fn(&Client) -> T) -> (TestCluster, Client, Client, T) {
+    for _ in 0..10 {
+        let (cluster, writer, rival) = start().await;
+        let done = first(&writer);
+        writer.write_regional(update("e").set("n", 1)).await.unwrap();
+        let bookmark = writer.bookmark().unwrap();
+        if !bookmark.unmerged.is_empty() {
+            return (cluster, writer, rival, done);
+        }
+        let merged = cluster.log().await[0].position;
+        assert!(bookmark.position >= merged, "{bookmark:?} does not cover the write at {merged}");
+    }
+    panic!("no regional ack came before its merge");
+}
+
 fn reads(cluster: &TestCluster) -> usize {
     cluster.state().calls.iter().filter(|(_, sent)| matches!(sent.call, Call::Read { .. })).count()
 }
 
 #[tokio::test]
 async fn bookmarks_are_carried_handed_over_and_pruned() {
-    let (cluster, writer, reader) = start().await;
-    writer.write_regional(update("e").set("n", 1)).await.unwrap();
+    let (cluster, writer, reader, ()) = start_with_unmerged_write(|_| ()).await;
     let handed = writer.bookmark().unwrap();
     assert_eq!(handed.unmerged.len(), 1);
     reader.join_bookmark(&handed).unwrap();
@@ -80,9 +96,8 @@ async fn a_transaction_and_a_watch_name_their_branch_even_once_the_bookmark_is_f
 
 #[tokio::test]
 async fn an_answer_to_an_earlier_request_does_not_uncover_a_regional_write() {
-    let (_cluster, client, _) = start().await;
-    let mut earlier = client.prepare(Call::Verify { resume: None });
-    client.write_regional(update("e").set("n", 1)).await.unwrap();
+    let prepare = |client: &Client| client.prepare(Call::Verify { resume: None });
+    let (_cluster, client, _, mut earlier) = start_with_unmerged_write(prepare).await;
     client.send(&mut earlier).await.unwrap();
     assert_eq!(client.bookmark().unwrap().unmerged.len(), 1);
 }
