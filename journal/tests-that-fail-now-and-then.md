@@ -104,3 +104,35 @@ Tests of wildcard listeners, other programs' servers and the benchmark's own clu
 
 With these addresses, and with their folders in memory, 556 tests of sockets and processes ran once on 20 cores while the machine's load was between 130 and 237. Only the two that met the control port failed.
 That suggests that the shared disk, more than the cores, caused the 15 failures above. One run does not prove it.
+
+## Repeating each test in its own process
+
+A property test failed in CI, so we repeated the Rust tests that draw a seed, a salt or a hash order, or that go by the clock. The machine's load was between 80 and 480 on 24 cores.
+Most such tests take under a tenth of a second, so hundreds of runs are cheap. In each case below the test was wrong and the product right.
+
+| tests | runs of each | failed |
+|---|---|---|
+| the 18 other property tests | 242 to 2,000 | 0 |
+| the client, server, admin, transfer, lab and API crates (417 tests, on two builds) | up to 90, and fewer of the dear ones | 4 tests, once each |
+| storage (49 tests, and not those that crash at every step) | 5 to over 100 | 1 test, twice |
+| the stores (450 tests) | 1 to 30 | 0, and two outlasted our own limit of 500 s |
+| the nine newest tests of the command | 20 | 0 |
+| the command's other tests (192) | 2 or 3 | 1 race; 7 others ran out of time at loads over 300; 1 met a newer commit than its build |
+| the eight tests of progress, on eight cores of their own | 3 or 4 | 0 |
+| the audit's planted breaches, each at up to 100 places in one record | 1 | 1 breach, at 1 place of 36 |
+
+| test | cause | now |
+|---|---|---|
+| `changes_are_written_and_read_as_the_codec_would…` | Damage turned the first change into a valid mark, which the slow twin did not know. | The twin reads marks, and half of the cases have one. It passed 4 million cases. |
+| `a_flipped_bit_before_a_torn_tail_is_no_worse` | It compared two logs. Their salts differ, so their checksums do, and so did the offsets that it flips. | It flips one log, with and without the tear. |
+| `a_resend_keeps_its_stamp_at_any_age…` | A released write could be answered after the clock leapt, and so bring a fresh stamp. | It waits for that answer first. |
+| `a_grpc_session_whose_socket_is_full…` | A time slice could end between its five reads, and the first answers then filled the socket. | The five are in one message. |
+| `a_shard_has_no_copy_left_only_if…` | The stubs' log rose by 10,000 a second, so a node that was asked 0.1 s early seemed to lag. | The log stands still in the tests of findings. |
+| `bookmarks_are_carried_handed_over_and_pruned` | A regional write was merged before its ack, whose bookmark then had no unmerged block. | It checks that such a bookmark covers the write, and starts again. |
+| `a_region_with_one_machine_down_and_one_restarted…` | Its two kills had to come within half a second, or the first member was suspended and no operator was needed. | That member is frozen first, and silence takes a minute to suspend. |
+| the audit's "a rejection that leaves out a write" | It was planted in the first rejection with two conflicts, and a truncated one may lack any. | It is planted where every conflict is owed. |
+
+The causes of the third, fourth and sixth were found by reading, since each failed only once. The first five then passed 40 to 400 runs or more, the sixth 1,500 and the seventh 24.
+
+The seven that ran out of time are left as they are. Most move or refill nodes within a minute, and the others allow an election three seconds or a write five.
+We ran three of them again on eight cores of their own, and each passed 8 times in 8. The slowest, `so_does_one_that_waited_at_the_head…`, took up to 55 s there, and the part of it under a cut is allowed 60.
