@@ -35,7 +35,7 @@ Sessions came back only if that sum stayed below 0.85 in each of 30 windows, and
 | Windows last 25 ms, and not 100. | East's first second had a p99 of 146 to 242. | It had 101 to 178. The whole runs had 75 to 105 in east, and 17 to 29 for gets. |
 | A gateway lends its sessions as it leaves the shared thread. | The first second was 43 to 253 ms over the floor, and its gets' p99 was 20 to 181. | It was 30 to 105 over, and its gets' p99 was 14 to 61. |
 | A release has `codegen-units = 1`. | | East, central and west had it in turn, and took 1.8, 1.8 and 3.6% less than the other two. A build takes five or six minutes, and not two and a half. |
-| A search asks the bitmap of successors whether a posting is current. | A search of 11 million shipments took 408 µs. | It took 365 µs. The two took turns, in one process, over 16,707 searches. |
+| **Not in the product yet:** `Searcher::propose` asks `is_current`, and not `current`. The whole sweep has not run with that line. | A search of 11 million shipments took 408 µs. | It took 365 µs. The two took turns, in one process, over 16,707 searches. |
 
 The first two changes were timed together, and are told apart by the figures that each can move. Two of their five runs were on disturbed hosts, and one was profiled.
 
@@ -82,7 +82,7 @@ This is one profiled run with the first two changes, beside 0.3.0's quiet run on
 
 A call costs its gateway 42 µs. Our largest function has 2% of the whole, so no small change is left that would matter. The aim needs 4.5 cores fewer, and [the profile-guided build](where-the-cores-go.md) would give 2 of them.
 
-A search of a shard of 22 million shipments, all in the page cache, took 710 µs before the change above. Of that, collecting candidates had 17%, the kernel 17%, asking whether postings are current 13%, and sorting 8%.
+A search of a shard of 22 million shipments, all in the page cache, took 710 µs. Of that, collecting candidates had 17%, the kernel 17%, asking whether postings are current 13%, and sorting 8%.
 At that price the peak's searches would take 7 cores over all the shipments. [The indexes took 18](the-advised-cluster-at-the-peak.md), with their applies, with cold disks and before searches foresaw their budgets. That run has not been repeated here.
 
 ## What is left

@@ -250,7 +250,7 @@ impl Searcher<'_> {
         let unread = self.read_overflow(zone, rarest, most, |offset| offset >= from)?;
         let mut candidates: Vec<ZoneOffset> = rarest.on_disk().collect();
         // A busy entity has had every term at some time, so only current postings count.
-        let is_current = |posting: &&Posting| self.recent.is_current(**posting);
+        let is_current = |posting: &&Posting| self.recent.current(**posting).is_some();
         let recent = self.recent_in(zone, rarest)?.iter().filter(is_current);
         let offsets = recent.map(|posting| self.layout.split(posting.entity.into()).1);
         candidates.extend(offsets.filter(|offset| *offset >= from));
