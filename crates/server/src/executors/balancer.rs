@@ -25,11 +25,13 @@ const WINDOW: Duration = Duration::from_millis(25);
 const FULL: f64 = 0.9;
 const WEIGHT: f64 = 0.1;
 /// For the thread that a worker's roles share.
-const ROLES: Thresholds = Thresholds { split_at: 0.6, join_below: 0.5, calm_windows: 120 };
+const ROLES: Thresholds =
+    Thresholds { split_at: 0.6, join_below: 0.5, full_together: FULL, calm_windows: 120 };
 /// A gateway alone can be busier, since its work comes in small pieces. Lending its sessions adds
 /// three tenths to its load, so two threads whose loads add up to `join_below` fit well into one.
 /// Lending also delays every call, and costs little to begin again, so it ends sooner.
-const SESSIONS: Thresholds = Thresholds { split_at: 0.85, join_below: 0.95, calm_windows: 40 };
+const SESSIONS: Thresholds =
+    Thresholds { split_at: 0.85, join_below: 0.95, full_together: 1.3, calm_windows: 40 };
 
 struct Thresholds {
     /// A thread gives up work when it is this busy.
@@ -38,6 +40,8 @@ struct Thresholds {
     /// so many windows in a row.
     join_below: f64,
     calm_windows: u32,
+    /// One window in which they are this busy together begins that count again.
+    full_together: f64,
 }
 
 /// Spreads the work of one thread over some others, which come into use in a fixed order.
@@ -64,7 +68,9 @@ impl Balancer {
         let averages = &mut self.averages;
         averages.iter_mut().zip(loads).for_each(|(it, load)| *it += (load - *it) * WEIGHT);
         let is_busy = first >= FULL || averages[0] >= self.thresholds.split_at;
-        let is_calm = self.apart > 0 && averages[0] + averages[1] < self.thresholds.join_below;
+        let would_fit = averages[0] + averages[1] < self.thresholds.join_below
+            && loads[0] + loads[1] < self.thresholds.full_together;
+        let is_calm = self.apart > 0 && would_fit && !is_busy;
         self.calm_windows = if is_calm { self.calm_windows + 1 } else { 0 };
         if is_busy && self.apart < others.len() {
             self.apart += 1;
@@ -170,8 +176,8 @@ mod tests {
         let (mut balancer, light, heavy) = (Balancer::new(ROLES), [0.05; 3], [0.5; 3]);
         assert_eq!(threads_after(&mut balancer, 2, heavy), 3);
         for _ in 0..10 {
-            assert_eq!(threads_after(&mut balancer, windows(2_500), light), 3);
-            assert_eq!(threads_after(&mut balancer, windows(200), heavy), 3);
+            assert_eq!(threads_after(&mut balancer, ROLES.calm_windows - 1, light), 3);
+            assert_eq!(threads_after(&mut balancer, 1, heavy), 3);
         }
         assert_eq!(threads_after(&mut balancer, windows(9_000), light), 1);
     }
@@ -196,6 +202,17 @@ mod tests {
         balancer.step(1.0, &[0.0]);
         for _ in 0..1_000 {
             balancer.step(0.48, &[0.62]);
+            assert_eq!(balancer.apart, 1);
+        }
+    }
+
+    #[test]
+    fn sessions_do_not_come_back_in_a_window_that_would_fill_the_gateway() {
+        for (gateway, helper) in [(1.0, 0.1), (0.6, 0.8)] {
+            let mut balancer = Balancer::new(SESSIONS);
+            balancer.step(1.0, &[0.0]);
+            (1..SESSIONS.calm_windows).for_each(|_| balancer.step(0.2, &[0.2]));
+            balancer.step(gateway, &[helper]);
             assert_eq!(balancer.apart, 1);
         }
     }
