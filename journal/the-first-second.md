@@ -34,7 +34,7 @@ Sessions came back only if that sum stayed below 0.85 in each of 30 windows, and
 | Sessions come back once the average sum has been below 0.95 for a second. Lending begins at 0.85, and not 0.75. | Helper threads took 1.9 to 3.6 cores, and the nodes 15.9 to 16.7. | They took 0.4 to 1.3, and the nodes 15.1, 15.3, 15.4, 15.4 and 16.3. |
 | Windows last 25 ms, and not 100. | East's first second had a p99 of 146 to 242. | It had 101 to 178. The whole runs had 75 to 105 in east, and 17 to 29 for gets. |
 | A gateway lends its sessions as it leaves the shared thread. | The first second was 43 to 253 ms over the floor, and its gets' p99 was 20 to 181. | It was 30 to 105 over, and its gets' p99 was 14 to 61. |
-| A release has `codegen-units = 1`. | | East, central and west had it in turn, and took 1.8, 1.8 and 3.6% less than the other two. A build takes five or six minutes, and not two and a half. |
+| A release has `codegen-units = 1`. | | East, central and west had it in turn, and took 1.8, 1.8 and 3.6% less than the other two. A build takes five or six minutes, and not two and a half. **It was not kept,** since that build is a newcomer's first command, and the `dist` profile for servers already has it. |
 | **Not in the product yet:** `Searcher::propose` asks `is_current`, and not `current`. The whole sweep has not run with that line. | A search of 11 million shipments took 408 µs. | It took 365 µs. The two took turns, in one process, over 16,707 searches. |
 
 The timed builds looked only at the average, and so could take work back in a full window. The check of single windows was put back afterwards, untimed, with a limit of 1.3 for sessions.
