@@ -51,3 +51,34 @@ When it runs short it drops the oldest, which is the one that the client still n
 ## The second run
 **The question.** Shipping and folding now keep [one pace](one-pace-for-a-rejoin.md), the libraries use [spare names](spare-names.md), and gateways spread their clients. Do live calls now survive the merge, is every request settled, and how long does west then take to open?
 On one machine the cores are what is short, and here it was stripes and links, so only the same 99 machines can say.
+
+[The run](reports/cut-99-machines-paced.json) was of 3c2e747f, for 990 s, with west cut off from 60 to 660 s as before. The hosts stole 58 cores, and the cluster cost 220 core-hours.
+**None of 272 million answers was wrong, and every outcome was learned. The other regions kept committing. But west opened far later than before, and refused many of its own writes meanwhile.**
+
+| | the aim | the first run | this run |
+|---|---|---|---|
+| west opened | within 120 s | after about 125 s | **after 392 s,** a minute after the load had ended |
+| 99% of west's dispatchers got verdicts, at home or abroad | within 5 s | after 200 s | after 163 s, though most did after about 9 s |
+| `regional` writes acked, in the worst 20 s | 99% | 47% in any region | east 91%, central 99%, **west 46%, and 2% in the stall** |
+| commits a second in the worst 20 s, where the two open regions had 25,000 | | 6,700 | 21,700, and at least 29,800 in every other |
+| the others' cold p99 in the median second, from 720 to 850 s | 1.5 times its usual | over half failed | 2.4 times in both: 895 and 686 ms |
+| requests whose outcome was never learned | none | 13,906 | **none** |
+
+- **The pace sat at its floor of three** for almost the whole merge. East's and central's calls were 1.2 to 1.9 times slower than usual even at that pace, where 1.3 is allowed. So this fleet has no pace at which both aims hold.
+- **West's gateways shed writes for want of cores.** Their machines also hold the key-value copies that were replaying the cut, and had about 3 of 4 cores busy and half a core stolen. The advised cluster has no room for a merge at the whole peak.
+- **The backlog was nearly gone after 260 s, and then the merge stalled for 130 s.** The merger changed its leader twice, and each new leader folded almost nothing. West then refused nearly all writes. [The page on the pace](one-pace-for-a-rejoin.md) has the cause.
+- **Two of west's index shards fell 50 million entries behind** once they had replayed the cut itself, since they were then fed at three times the merge's own rate.
+- In central over 1% of the cold transactions failed in about half of the merge's seconds, and in east in a ninth of them. Some generators began operations up to 5 s late, which counts in those failures and waits.
+- `verify` had run for nearly four minutes when the budget made us stop the nodes, and the report's one error was reworded to say so. The 1.9 million entities that were read back were all right.
+
+| the nodes' cores | before the cut | in the merge, from 720 to 850 s |
+|---|---|---|
+| stripes and key-value stores | 34 | 42 |
+| gateways and their connections | 26 | 26 |
+| other stores, queries, saves and compaction | 15 | 35 |
+| hubs | 7 | 6 |
+| log writers | 5 | 5 |
+| besides: the machines' own work, mostly on packets | 78 | 82 |
+| MB a second between nodes | 849 | 1,518 |
+
+What to try next is a plan that leaves room for a merge: gateways on machines without key-value copies, or more cores for each.
