@@ -51,5 +51,13 @@ Dates from different gateways need not be in order, so a record stands for a dif
 The simulator's oracle writes the marker and the ledger for itself. It catches two planted bugs: an archive that overlooks saved markers, and a certifier that follows a pointer into the ledger.
 Seeds 5000001000 to 5000001999 passed, and so did about 500 on earlier versions of the code. None failed. A seed takes about two seconds of a core, and a sweep of 20,000 has not been run.
 
+A later sweep of 20,000 fresh seeds was begun at idle priority, on a machine that was nearly always full. When this was written 1,900 had run, and all had passed.
+
+| seeds | from | planned | passed on 8b72c17b | passed on a1b27cff |
+|---|---|---|---|---|
+| writes with `as_of` | 4000100000 | 4,000 | 320 | 60 |
+| erasures, half of them among such writes | 5000100000 | 15,000 | 1,275 | 150 |
+| purges | 6000100000 | 1,000 | 80 | 15 |
+
 On a demo of nine nodes, twelve threads wrote, erased and read through three kills and a cut, while `erase --from` erased 20,000 more keys. Each of the 638 acked erasures began its history in a region drawn at random, and had its position in the ledger.
 An older backup was then restored into a secured cluster with that list. The command was killed while it erased, and a second run finished with the same keys and dates.

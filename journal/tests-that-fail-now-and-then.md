@@ -115,6 +115,7 @@ Most such tests take under a tenth of a second, so hundreds of runs are cheap. I
 | the 18 other property tests | 242 to 2,000 | 0 |
 | the client, server, admin, transfer, lab and API crates (417 tests, on two builds) | up to 90, and fewer of the dear ones | 4 tests, once each |
 | storage (49 tests, and not those that crash at every step) | 5 to over 100 | 1 test, twice |
+| storage's seven tests that crash at every step | 2 or 3 | 0 |
 | the stores (450 tests) | 1 to 30 | 0, and two outlasted our own limit of 500 s |
 | the nine newest tests of the command | 20 | 0 |
 | the command's other tests (192) | 2 or 3 | 1 race; 7 others ran out of time at loads over 300; 1 met a newer commit than its build |
