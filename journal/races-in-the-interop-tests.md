@@ -10,7 +10,7 @@ Each race is rare, so running the suite again finds few. We added one kind of de
 
 | method | runs | what it found |
 |---|---|---|
-| The whole suite at a load of 200 to 400, with no priority | 3 | One race, in `test_cold_storage.py`. Five other failures were of tests that ran out of time. |
+| The whole suite at a load of 200 to 400, with no priority | 4 | One race, in `test_cold_storage.py`. Seven other failures were of tests that ran out of time. |
 | Gateways and stores stall for up to 300 ms | 30, of the follower's test | Nothing. A stalled gateway still takes the log's progress before a later call. |
 | Messages to gateways and stores are up to 400 ms late, while calls are not | 30 of the follower's test, the suite once, and the newer files twice | The follower's race. With the load, it also found the two races that need a slow answer, and the broker's slow start. |
 | The Python client asks for the list of gateways at once, and not after a second | the suite once | Two hooks that did not expect that request. |
@@ -37,4 +37,4 @@ It passed 60 times with late messages or just after a fault, and once after all 
 ## What is left
 
 - Two tests in `test_closed_regions.py` failed when their proxy was silent for long enough that a client rightly gave it up. That takes 350 ms for the Rust client, and a second for the others. They have failed only with the added delay, and to allow for it would make them ask less.
-- At a load of 300 with no priority, an import of the flights stayed at 1,000 rows for a minute, and ended with "it does not answer". We did not trace that.
+- At a load of 300 with no priority, an import of the flights stayed at 1,000 rows for a minute, and ended with "it does not answer". Another took over three minutes. We did not trace either.
