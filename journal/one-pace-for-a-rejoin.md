@@ -48,3 +48,27 @@ So each region now has an allowance of its own, and the pace is the least of the
 | the slowest region of each round | 3.4 |
 | the region that has been slowest for 2 s | 7.3, but 3.3 if the regions are slow in turn |
 | **the least of the regions' allowances** | 8.4, and 8.1 |
+
+## On real processes
+
+8b72c17b and c84848c4 alternated three times on 32 AMD EPYC cores, with folders in memory. Four clusters ran side by side, and the first three had a cut of 60 s.
+**The host was short of cores in the second and third rounds:** it kept each run waiting for 930 to 1,990 core-seconds, against 5 and 47 in the first. So only the first figure of each cell compares well.
+No run that was checked had a breach. One of the old build's in the third row was ended for time, and is unchecked.
+
+| cluster | | before | at one pace |
+|---|---|---|---|
+| Nine nodes on six cores, at 24,000 writes a second | merged in; the aim is 12 s | 10, 12 and 10 s | **27, 24 and 18 s** |
+| | the others' p99, times usual; the aim is 1.5 | 1.53, 12.8 and 2.18 | **1.21, 0.89 and 1.48** |
+| | west's writes acked | all | all |
+| 27 noisy nodes on seven cores | west opened; the aim is 30 s | 15, over 38, and 24 s | 29 s, not tried, and **over 38** |
+| `cut-one-machine.toml` with a quarter of its data, on 16 cores that it shared with the next row. The load ended 37 s after the heal. | all was current after | 37 s, no report, and 47 s | 38, 45 and 47 s |
+| | east's p99, times usual | 2.4, no report, and 3.9 | 1.8, 1.0 and 2.8 |
+| | west's writes acked, against those in the cut | 89%, no report, and 36% | 93, 78 and 56% |
+| Central is cut off for 20 s, at a hundredth of the peak | the others' longest stall; the aim is 3 s | 0.9, 1.0 and 1.0 s | 0.8, 1.4 and 0.8 s |
+
+**The pace buys the tail with time.** On nine nodes the tail now meets its aim, and the merge takes twice as long and misses its own. The 27 nodes, whose cores are full before any noise, used to meet theirs and now may not.
+The third row shows that a floor of three is too fast for cores with no room, and so does [the run on 99 machines](the-cut-on-the-advised-cluster.md#the-second-run), which has the table of where the time goes.
+The whole cut of `cut-one-machine.toml` was not run again.
+
+**An archive that was 20 minutes behind,** by 3.3 million entries, was current 114 s after it was let go, through a crash. That is one run at a hundredth of the peak, over 200,000 shipments, with no breach in 4.5 million answers.
+The machine's load was 300 to 440, and the generator ran up to 12 s late. About 7% of the updates failed, so the run does not show that nobody was slowed.

@@ -61,3 +61,8 @@ Under starved cores a real run also had west's stripes reach terms 42 and 50 wit
 
 In that story west now acks 34% in the first second after the heal, none in the next four, and then 26 to 57%. Its gateways refuse for `in_flight`. We infer that shipping, which nothing paces at the sender, fills its core.
 [On 99 machines](../the-cut-on-the-advised-cluster.md) west acked 53 to 78% during its merge. Still no fix has been tried.
+
+## With one pace
+
+What a rejoining region has missed now comes at [a pace](../one-pace-for-a-rejoin.md) that its own calls can lower, but only to three times the write rate. The simulated story still fails, and we infer that 1 MB a second is still its cause.
+With `cut-one-machine.toml` on 16 cores, west acked 93% of its writes during the merge, where it had acked 89%. Those are one run each.
