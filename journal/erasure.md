@@ -51,7 +51,7 @@ Dates from different gateways need not be in order, so a record stands for a dif
 The simulator's oracle writes the marker and the ledger for itself. It catches two planted bugs: an archive that overlooks saved markers, and a certifier that follows a pointer into the ledger.
 Seeds 5000001000 to 5000001999 passed, and so did about 500 on earlier versions of the code. None failed. A seed takes about two seconds of a core, and a sweep of 20,000 has not been run.
 
-A later sweep of 20,000 fresh seeds was begun at idle priority, on a machine that was nearly always full. When this was written 1,900 had run, and all had passed.
+A later sweep of 20,000 fresh seeds was begun at idle priority, on a machine that was nearly always full. It was stopped after 1,900, all of which had passed.
 
 | seeds | from | planned | passed on 8b72c17b | passed on a1b27cff |
 |---|---|---|---|---|

@@ -336,7 +336,8 @@ def test_a_backup_goes_on_from_another_copy_when_its_donor_fails(tmp_path: Path)
     with Cluster.demo(tmp_path / "old") as old:
         changer(old, "east", [])()
         # A backup passes over a copy that lacks the last write. This waits until every copy has it.
-        assert old.run("verify")["agree"]
+        bookmark = call(old, "read", entities=KEYS[:1], latest=True)["bookmark"]
+        assert old.run("verify", "--bookmark", bookmark)["agree"]
         [donor, *_] = (it["api"] for it in old.nodes.values() if "archive/0" in it["roles"])
         with Proxy(donor, cut_short) as proxy:
             file = tmp_path / "cluster.toml"
