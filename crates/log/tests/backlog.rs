@@ -200,6 +200,16 @@ fn one_silent_voter_in_each_region_does_not_slow_a_backlog() {
 }
 
 #[test]
+fn a_leader_that_is_elected_again_in_the_same_merge_keeps_its_speed() {
+    let mut leader = MergerHarness::after_partition(60, BLOCKS);
+    assert!(leader.speed_after(3) > 4.0);
+    leader.backlogs.limit(leader.now, Region(2), None, leader.blocks.committed());
+    leader.folded[2] += 200 * BLOCKS_PER_S;
+    let speed = leader.speed_after(1);
+    assert!(speed > 4.0, "{speed}");
+}
+
+#[test]
 fn the_limit_goes_once_the_region_is_caught_up() {
     let mut leader = MergerHarness::after_partition(60, 100);
     leader.set_reports(8..9, |report| report.health = RegionHealth::Open);

@@ -97,6 +97,11 @@ impl CatchUpCredit {
         self.per_s = usable.min(most).max(least);
     }
 
+    /// Another leader is folding, so the time from the last record to the next says nothing of the write rate.
+    pub fn skip(&mut self) {
+        self.time = None;
+    }
+
     /// When a record of any size may be spent.
     pub fn opens_at(&self) -> Instant {
         self.paid_at
