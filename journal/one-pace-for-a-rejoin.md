@@ -53,7 +53,7 @@ So each region now has an allowance of its own, and the pace is the least of the
 
 [On 99 machines](the-cut-on-the-advised-cluster.md#the-second-run) the merge stood almost still for 130 s, after two changes of the merger's leader. Both new leaders had led earlier, while west was cut off.
 The credit takes the write rate from the log time between the blocks that it pays for. A leader that came back counted all that the others had folded meanwhile as the time of one block. Its estimate collapsed, and it folded at the least rate of 1 MB a second.
-The fault is older than the pace, but the lower limit made it last longer. A hub now forgets its last block while it does not lead. [The test](../crates/log/tests/backlog.rs) showed a speed of zero before that. **The fix has not run on real processes.**
+The fault is older than the pace, but the lower limit made it last longer. A hub now forgets its last block while it does not lead, or folds without credit. [The test](../crates/log/tests/backlog.rs) showed a speed of zero before that. **The fix has not run on real processes.**
 
 **Not fixed:** the pace meters the other regions' batches by their own time. Once a region has replayed the cut, each second of those also brings three or more of its own backlog, so its stores are fed faster than before. Two index shards fell 50 million entries behind that way.
 

@@ -97,7 +97,7 @@ impl CatchUpCredit {
         self.per_s = usable.min(most).max(least);
     }
 
-    /// Another leader is folding, so the time from the last record to the next says nothing of the write rate.
+    /// Records are being folded without this credit, so the time from the last record to the next says nothing of the write rate.
     pub fn skip(&mut self) {
         self.time = None;
     }
