@@ -487,6 +487,18 @@ mod tests {
     }
 
     #[test]
+    fn vouch_is_not_advised_for_a_region_that_has_a_copied_disk() {
+        let advises_vouch = |copied: &[usize]| {
+            let copies = copied.iter().map(|node| (Restored, *node));
+            let waits = [(Uncompared, 6), (Uncompared, 7), (CutOff, 6)];
+            let found = findings(&Vec::from_iter(copies.chain(waits)));
+            found.iter().any(|it| it.advice.contains("`meridian vouch west`"))
+        };
+        assert!(advises_vouch(&[]));
+        assert!(!advises_vouch(&[7, 7]) && !advises_vouch(&[7, 8]));
+    }
+
+    #[test]
     fn replicas_that_run_and_know_of_no_leader_may_be_cut_off() {
         assert!(findings(&[(Leaderless, 0)])[0].advice.contains("repair the network"));
     }
