@@ -23,20 +23,25 @@ The first three parts use [`busy.py` and the audit](../testing/audit/README.md),
 | rebuilds | Plain writes with both acks, answered or not, are resent at random while regions are destroyed and rebuilt three times. |
 | newest scans | Every scan has an `as_of`, many are late, and west is cut off for 30 s. |
 
-Both runs used the ordinary debug build, which has assertions. No part had a breach, or an outcome that was never learned.
+Both runs used the ordinary debug build, which has assertions. No record that was checked had a breach, or an outcome that was never learned. The first run took 590 s with its build, and the second 760 s.
 
-| part | at 642da776 |
-|---|---|
-| faults | 679,741 calls, of which 36,321 were unknown at first; 22 of 22 plants caught |
-| upgrade | 470,234 calls, of which 17,634 were unknown at first; 22 of 22 plants caught |
-| audit | 75 of 75 plants caught |
-| noisy fleet | 247,387 answers; 12,830 operations failed |
-| erasure | 2,119 erasures; 641 purged values sought; 3 regions destroyed |
-| tokens | 1,289 erasures; 3,054 attempts without the right; 1,249 purged values sought; 20,054 records in each topic |
-| rebuilds | 42,789 writes, sent 143,818 times |
-| newest scans | 75,300 scans of 4,000 shipments, of which 2,849 had an older scan last in the log |
+| part | at 642da776 | at 3338a490 |
+|---|---|---|
+| faults | 679,741 calls, of which 36,321 were unknown at first; 22 of 22 plants caught | 679,014 calls, of which 49,220 were unknown at first; 22 of 22 plants caught |
+| upgrade | 470,234 calls, of which 17,634 were unknown at first; 22 of 22 plants caught | **It ran out of time, so its record was not checked.** |
+| audit | 75 of 75 plants caught | 75 of 75 plants caught |
+| noisy fleet | 247,387 answers; 12,830 operations failed | 148,194 answers; 112,900 operations failed |
+| erasure | 2,119 erasures; 641 purged values sought; 3 regions destroyed | 1,577 erasures; 325 purged values sought; 1 region destroyed |
+| tokens | 1,289 erasures; 3,054 attempts without the right; 1,249 purged values sought; 20,054 records in each topic | 721 erasures; 2,224 attempts without the right; 102 purged values sought; 8,993 records in each topic |
+| rebuilds | 42,789 writes, sent 143,818 times | 35,268 writes, sent 118,691 times |
+| newest scans | 75,300 scans of 4,000 shipments, of which 2,849 had an older scan last in the log | 43,825 scans, and 2,710 such shipments |
 
 The noisy fleet ran on the crowded cores, so it shows that answers were right, and nothing about progress.
+
+The whole test suite ran on all the cores beside the second run, so none of its parts was really quiet. The upgrade was slow from its first step, and was stopped at its limit of six minutes, during its last restart.
+It had rolled five times and finished the upgrade by then, and had met every expectation of the scenario. Its calls and its stalls were not checked.
+
+Two changes to the merger's pace came after 3338a490. At 5c7dcadb, which has them, only the newest scans were run again, and passed.
 
 ## Erasure
 
