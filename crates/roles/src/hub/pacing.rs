@@ -8,12 +8,18 @@ use meridian_protocol::{Effect, FlowMessage, Message, RegionHealth, RejoinPace, 
 use super::{Hub, hubs, stripe_replicas};
 use crate::slow_machines::is_understood;
 
+/// After a minute of a cut, the leader repeats the pace just often enough that it does not lapse.
+const LONG_CUT_HEARTBEATS: u64 = 600;
+const HEARTBEATS_BETWEEN_REPEATS: u64 = 8;
+
 #[derive(Default)]
 pub(super) struct LiveCalls {
     /// A get and then a verdict, while the region is open.
     transactions: Slowdown,
     /// All that can be timed while it is closed. They wait for the same threads as its `regional` writes.
     gets: Slowdown,
+    /// For how many heartbeats a region has been away, with nothing of it to merge yet.
+    cut_heartbeats: u64,
 }
 
 impl Hub {
@@ -21,7 +27,7 @@ impl Hub {
     pub(super) fn pace_rejoin(&mut self, now: Instant, effects: &mut Vec<Effect>) {
         let (is_open, get) = (self.health() == RegionHealth::Open, self.flow.get_time());
         let is_merging = !self.backlogs.merging(now).is_empty();
-        let LiveCalls { transactions, gets } = &mut self.live_calls;
+        let LiveCalls { transactions, gets, .. } = &mut self.live_calls;
         gets.observe(get, is_merging);
         let verdict = self.flow.log.verdict_time.filter(|_| is_open);
         verdict.inspect(|verdict| transactions.observe(get.saturating_add(*verdict), is_merging));
@@ -34,7 +40,12 @@ impl Hub {
             self.tell(now, leader, FlowMessage::Slowdown((100.0 * slowdown) as u16), effects);
         }
         // It is announced during the cut too, or the first half second would be shipped at any speed.
-        if leader == Some(self.me) && !regions.is_empty() {
+        let is_cut = !is_merging && !regions.is_empty();
+        let heartbeats = if is_cut { self.live_calls.cut_heartbeats + 1 } else { 0 };
+        self.live_calls.cut_heartbeats = heartbeats;
+        let is_due = heartbeats < LONG_CUT_HEARTBEATS
+            || heartbeats.is_multiple_of(HEARTBEATS_BETWEEN_REPEATS);
+        if leader == Some(self.me) && !regions.is_empty() && is_due {
             if is_merging {
                 self.backlogs.pace.steer(now);
             }
