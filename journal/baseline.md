@@ -11,6 +11,22 @@ meridian bench testing/workloads/peak.toml --scale 0.1 --data-scale 0.01 --durat
 Each version brings its own load generator and layout. Triples are east / central / west, in ms, and the floor is
 40 / 40 / 80. Every run is listed. None had a breach, and `verify` agreed after each.
 
+## d382f9e2, against the first version
+
+The command above ran on 32 AMD EPYC cores and one disk, with ordinary release builds. Every update was acked, and no run had a breach or an error. `verify` was not run separately. Memory is the sum of the nine nodes' peaks, and the last column is how long the host kept the run waiting for a core.
+
+| commit | cold p50 | cold p99 | in the median second | update p99 | get p99 | hot ones within 1 s | server cores | memory, MiB | unanswered | waited, s |
+|---|---|---|---|---|---|---|---|---|---|---|
+| 04e49e1 | 53 / 52 / 94 | 94 / 88 / 137 | 78 / 73 / 117 | 107 / 100 / 151 | 16.4 | 96.2% | 17.29 | 5,208 | 71 | 3.4 |
+| (generator late) | 80 / 78 / 120 | 251 / 253 / 293 | 129 / 122 / 169 | 258 / 258 / 302 | 83.4 | 90.6% | 13.21 | 5,284 | 109 | 147.6 |
+| | 53 / 52 / 93 | 160 / 153 / 201 | 67 / 64 / 105 | 183 / 163 / 221 | 9.3 | 95.4% | 16.52 | 5,141 | 70 | 8.0 |
+| d382f9e2 | 54 / 54 / 94 | 61 / 60 / 101 | 61 / 60 / 101 | 120 / 120 / 162 | 9.2 | 89.4% | 8.09 | 6,688 | 170 | 0.2 |
+| | 55 / 54 / 95 | 62 / 62 / 103 | 61 / 61 / 102 | 121 / 120 / 164 | 9.3 | 87.9% | 8.57 | 6,686 | 168 | 0.4 |
+| | 54 / 53 / 94 | 61 / 60 / 102 | 60 / 59 / 100 | 120 / 119 / 162 | 8.9 | 89.3% | 7.76 | 6,666 | 174 | 0.2 |
+
+The median of the cores is 51% lower, and the cold p99 is lower in every pair. The host disturbed the first version more, above all in its second run, so take its first row as the fair one.
+**Against that row, three things are worse.** An update waits longer, the nodes take 28% more memory, and fewer hot transactions commit within a second. More than twice as many calls go unanswered, all of them hot transactions.
+
 ## 58b14938, against the first version
 
 The command above ran on 32 AMD EPYC cores and one disk; the first version keeps the workload in `workloads/`. Every update was acked. Memory is the sum of the nine nodes' peaks, and the last column is how long the host kept the run waiting for a core.
