@@ -125,3 +125,6 @@ Each feature's design listed the others that it meets. Every one of those has a 
 
 - Tokens with the Go and Java libraries' erasures, and with the heavy load.
 - Separate machines, real power loss, a whole cluster put back after a purge, and PostgreSQL's own files.
+
+## The scripts of the reported faults
+The 26 scripts that reproduce this round's reported faults ran on a release build of 3b626f47. Of those, 23 passed as they are. The other three call `restore`, which now needs `--erasures` or `--no-erasures`, and they passed once that was added.

@@ -57,6 +57,12 @@ The fault is older than the pace, but the lower limit made it last longer. A hub
 
 **Not fixed:** the pace meters the other regions' batches by their own time. Once a region has replayed the cut, each second of those also brings three or more of its own backlog, so its stores are fed faster than before. Two index shards fell 50 million entries behind that way.
 
+## The pace was repeated too often in a cut
+
+The leader announced an unchanged pace in every heartbeat of a cut, and each hub passed it to each of its stripe replicas. In seed 3000000015 the leader's clock races tenfold for 228 s, while its region's gateways are cut off.
+Those messages were 2.5% of all, and took the run past the simulator's limit of 20 million events in its last second. After a minute of a cut the leader now repeats the pace in every eighth heartbeat, which is within the second for which it holds.
+The limit is unchanged, and that seed is still within a few percent of it. So any new periodic message is likely to fail it again.
+
 ## On real processes
 
 8b72c17b and c84848c4 alternated three times on 32 AMD EPYC cores, with folders in memory. Four clusters ran side by side, and the first three had a cut of 60 s.
