@@ -41,7 +41,7 @@ The noisy fleet ran on the crowded cores, so it shows that answers were right, a
 The whole test suite ran on all the cores beside the second run, so none of its parts was really quiet. The upgrade was slow from its first step, and was stopped at its limit of six minutes, during its last restart.
 It had rolled five times and finished the upgrade by then, and had met every expectation of the scenario. Its calls and its stalls were not checked.
 
-Two changes to the merger's pace came after 3338a490. At 5c7dcadb, which has them, only the newest scans were run again, and passed.
+Two changes to the merger's pace came after 3338a490. At 5c7dcadb, which has them, only the newest scans were run again, and passed. The upgrade was then run again on quiet cores, to a build of 118b29fd. It passed in 126 s, with its record checked.
 
 ## Erasure
 
