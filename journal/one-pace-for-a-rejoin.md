@@ -60,7 +60,8 @@ The fault is older than the pace, but the lower limit made it last longer. A hub
 ## The pace was repeated too often in a cut
 
 The leader announced an unchanged pace in every heartbeat of a cut, and each hub passed it to each of its stripe replicas. In seed 3000000015 the leader's clock races tenfold for 228 s, while its region's gateways are cut off.
-Those messages were 2.5% of all, and took the run past the simulator's limit of 20 million events in its last second. After a minute of a cut the leader now repeats the pace in every eighth heartbeat, which is within the second for which it holds.
+Those messages were 2.5% of all, and took the run past the simulator's limit of 20 million events in its last second. A pace that has stood for a minute of a cut is now repeated every 0.8 s, which is within the second for which it holds.
+A first attempt counted the heartbeats of an unbroken cut. It changed nothing, because that leader's view of the region kept changing.
 The limit is unchanged, and that seed is still within a few percent of it. So any new periodic message is likely to fail it again.
 
 ## On real processes

@@ -1,6 +1,8 @@
 //! A hub's part in the [pace](meridian_log::Pace) of a rejoin: it times its region's live calls for the
 //! merger's leader, and passes the leader's pace on to its region's stripe replicas.
 
+use std::time::Duration;
+
 use meridian_log::{Pace, Slowdown};
 use meridian_model::{Instant, Peer};
 use meridian_protocol::{Effect, FlowMessage, Message, RegionHealth, RejoinPace, SendTo};
@@ -8,9 +10,15 @@ use meridian_protocol::{Effect, FlowMessage, Message, RegionHealth, RejoinPace, 
 use super::{Hub, hubs, stripe_replicas};
 use crate::slow_machines::is_understood;
 
-/// After a minute of a cut, the leader repeats the pace just often enough that it does not lapse.
-const LONG_CUT_HEARTBEATS: u64 = 600;
-const HEARTBEATS_BETWEEN_REPEATS: u64 = 8;
+/// A pace that has stood this long in a cut is repeated only often enough that it does not lapse.
+const LONG_CUT: Duration = Duration::from_secs(60);
+const REPEATED_AFTER: Duration = Duration::from_millis(800);
+
+struct Announcement {
+    pace: RejoinPace,
+    first_at: Instant,
+    last_at: Instant,
+}
 
 #[derive(Default)]
 pub(super) struct LiveCalls {
@@ -18,8 +26,26 @@ pub(super) struct LiveCalls {
     transactions: Slowdown,
     /// All that can be timed while it is closed. They wait for the same threads as its `regional` writes.
     gets: Slowdown,
-    /// For how many heartbeats a region has been away, with nothing of it to merge yet.
-    cut_heartbeats: u64,
+    announced: Option<Announcement>,
+}
+
+impl LiveCalls {
+    /// Whether the leader should send this pace now. If so, it is taken to have been sent.
+    fn announces(&mut self, now: Instant, pace: &RejoinPace, is_merging: bool) -> bool {
+        match &mut self.announced {
+            Some(last) if last.pace == *pace => {
+                let is_long_cut = !is_merging && now - last.first_at >= LONG_CUT;
+                if is_long_cut && now - last.last_at < REPEATED_AFTER {
+                    return false;
+                }
+                last.last_at = now;
+            }
+            other => {
+                *other = Some(Announcement { pace: pace.clone(), first_at: now, last_at: now })
+            }
+        }
+        true
+    }
 }
 
 impl Hub {
@@ -40,12 +66,7 @@ impl Hub {
             self.tell(now, leader, FlowMessage::Slowdown((100.0 * slowdown) as u16), effects);
         }
         // It is announced during the cut too, or the first half second would be shipped at any speed.
-        let is_cut = !is_merging && !regions.is_empty();
-        let heartbeats = if is_cut { self.live_calls.cut_heartbeats + 1 } else { 0 };
-        self.live_calls.cut_heartbeats = heartbeats;
-        let is_due = heartbeats < LONG_CUT_HEARTBEATS
-            || heartbeats.is_multiple_of(HEARTBEATS_BETWEEN_REPEATS);
-        if leader == Some(self.me) && !regions.is_empty() && is_due {
+        if leader == Some(self.me) && !regions.is_empty() {
             if is_merging {
                 self.backlogs.pace.steer(now);
             }
@@ -53,8 +74,10 @@ impl Hub {
                 regions,
                 percent: (100.0 * self.backlogs.pace.speed()).round() as u16,
             };
-            for hub in Vec::from_iter(hubs(&self.cluster)) {
-                self.tell(now, hub, FlowMessage::Pace(pace.clone()), effects);
+            if self.live_calls.announces(now, &pace, is_merging) {
+                for hub in Vec::from_iter(hubs(&self.cluster)) {
+                    self.tell(now, hub, FlowMessage::Pace(pace.clone()), effects);
+                }
             }
         }
     }
