@@ -62,6 +62,7 @@ The fault is older than the pace, but the lower limit made it last longer. A hub
 The leader announced an unchanged pace in every heartbeat of a cut, and each hub passed it to each of its stripe replicas. In seed 3000000015 the leader's clock races tenfold for 228 s, while its region's gateways are cut off.
 Those messages were 2.5% of all, and took the run past the simulator's limit of 20 million events in its last second. A pace that has stood for a minute of a cut is now repeated every 0.8 s, which is within the second for which it holds.
 A first attempt counted the heartbeats of an unbroken cut. It changed nothing, because that leader's view of the region kept changing.
+That has a price, which a second reader found. At the heal, the returning region's replicas may go unpaced until the leader sees the merge begin, or for 0.9 s at most. It has not run on real processes, and only that seed tests it.
 The limit is unchanged, and that seed is still within a few percent of it. So any new periodic message is likely to fail it again.
 
 ## On real processes
