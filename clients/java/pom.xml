@@ -2,7 +2,7 @@
   <modelVersion>4.0.0</modelVersion>
   <groupId>meridian</groupId>
   <artifactId>meridian-client</artifactId>
-  <version>0.3.0</version>
+  <version>0.4.0</version>
   <name>Meridian client</name>
   <description>The Java client for Meridian, a geo-replicated database.</description>
   <licenses>

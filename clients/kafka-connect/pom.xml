@@ -2,7 +2,7 @@
   <modelVersion>4.0.0</modelVersion>
   <groupId>meridian</groupId>
   <artifactId>meridian-kafka-connect</artifactId>
-  <version>0.3.0</version>
+  <version>0.4.0</version>
   <name>Meridian source for Kafka Connect</name>
   <description>Copies Meridian's writes into a Kafka topic, exactly once.</description>
   <licenses>

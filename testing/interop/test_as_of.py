@@ -1,5 +1,6 @@
 """What every client must do with writes that have an `as_of`."""
 
+import re
 from collections.abc import Iterator
 from contextlib import ExitStack
 from datetime import UTC, datetime, timedelta
@@ -77,7 +78,7 @@ def unfinished(demo: Cluster, tmp_path_factory: pytest.TempPathFactory) -> Itera
     """A demo whose cluster file is as release 0.3.0 wrote it."""
     folder = tmp_path_factory.mktemp("unfinished")
     (folder / "data").mkdir()
-    text = demo.file.read_text().replace("edition = 3", "edition = 2")
+    text = re.sub(r"edition = \d+", "edition = 2", demo.file.read_text())
     (folder / "data/cluster.toml").write_text(text)
     with Cluster.demo(folder) as unfinished:
         eventually("the demo is healthy", unfinished.is_healthy)

@@ -1,7 +1,7 @@
 //! Editions: how a running cluster passes from one release's formats to the next one's.
 //!
-//! An **edition** is one version of every [`Format`](crate::Format). A build reads and writes two at
-//! most, and its cluster's configuration says which to write. Finishing an upgrade takes two changes:
+//! An **edition** is one version of every [`Format`](crate::Format). A build can write several, and
+//! its cluster's configuration says which. Finishing an upgrade goes straight to the newest, in two changes:
 //!
 //! 1. The new edition is *required*. A node that has saved this never again starts on an older
 //!    build, and no older build understands its connections.
@@ -23,12 +23,14 @@ pub struct Edition(pub u8);
 
 impl Edition {
     /// The oldest that this build can write.
-    pub const OLDEST: Self = Self(RAISED.len() as u8);
-    pub const NEWEST: Self = Self::OLDEST.next();
+    pub const OLDEST: Self = Self::SECOND;
+    pub const NEWEST: Self = Self(RAISED.len() as u8 + 1);
     /// The edition of release 0.3.0. A cluster that still names the first edition writes this one.
     pub const SECOND: Self = Self(2);
     /// Whatever release 0.3.0 cannot read must wait until this edition is written.
     pub const THIRD: Self = Self(3);
+    /// Whatever release 0.4.0 cannot read must wait until this edition is written.
+    pub const FOURTH: Self = Self(4);
 
     #[must_use]
     pub const fn next(self) -> Self {

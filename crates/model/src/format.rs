@@ -25,10 +25,14 @@ const RAISED_BY_EDITION_3: &[Format] = &[
     Format::PageToken,
 ];
 
+/// The formats whose versions are one higher in edition 4 than in 3, besides `peer` and `folder`.
+const RAISED_BY_EDITION_4: &[Format] = &[Format::Records, Format::Checkpoints];
+
 /// What each edition after the first has raised.
 pub(crate) const RAISED: &[&[Format]] = &[
     RAISED_BY_EDITION_2,
     RAISED_BY_EDITION_3,
+    RAISED_BY_EDITION_4,
     #[cfg(feature = "next-release")]
     crate::next_release::RAISED,
 ];

@@ -20,5 +20,5 @@ pub(crate) const RAISED: &[Format] = &[
 
 /// What follows the value, in something sealed that begins with this version.
 pub(crate) fn new_field(format: Format, version: u8) -> &'static [u8] {
-    if version > format.version_in(Edition::OLDEST) { b"next" } else { b"" }
+    if version > format.version_in(Edition::FOURTH) { b"next" } else { b"" }
 }

@@ -55,8 +55,8 @@ impl<'a> Upgrade<'a> {
     /// The edition that finishing would switch to.
     pub fn target(&self) -> Edition {
         let Editions { required, written } = self.cluster.editions();
-        let is_offered = !self.nodes(|it| it.is_some_and(|it| it.newest > written)).is_empty();
-        if is_offered { written.next() } else { required }
+        let offered = self.answers.iter().filter_map(|(_, it)| Some(it.as_ref()?.newest));
+        if required > written { required } else { offered.fold(written, Edition::max) }
     }
 
     pub fn phase(&self) -> UpgradePhase {
@@ -134,6 +134,20 @@ mod tests {
     }
 
     #[test]
+    fn an_upgrade_goes_straight_to_the_newest_edition() {
+        let file = ClusterFile::compact(ClusterId(1), &["east"], 3, 1);
+        let mut cluster = Cluster::new(ClusterFile { edition: Edition(2), ..file }).unwrap();
+        let [require, write] =
+            [Change::RequireEdition, Change::WriteEdition].map(|it| it(Edition(4)));
+        assert_eq!(judge(&cluster, ["422", "322", "222"]), (Rolling, Outdated(vec![1, 2])));
+        assert_eq!(judge(&cluster, ["422"; 3]), (ReadyToFinish, Make(require.clone())));
+        cluster.apply(&require).unwrap();
+        assert_eq!(judge(&cluster, ["442"; 3]), (Finishing, Make(write.clone())));
+        cluster.apply(&write).unwrap();
+        assert_eq!(judge(&cluster, ["444"; 3]), (Finished, Done));
+    }
+
+    #[test]
     fn new_formats_are_written_only_once_every_node_has_saved_that_they_are_required() {
         let file = ClusterFile::compact(ClusterId(1), &["east"], 3, 1);
         let mut cluster = Cluster::new(ClusterFile { edition: Edition(2), ..file }).unwrap();
@@ -144,9 +158,10 @@ mod tests {
         assert_eq!(judge(&cluster, ["322", "322", "down"]), (Rolling, Silent(vec![2])));
         assert_eq!(judge(&cluster, ["322"; 3]), (ReadyToFinish, Make(require.clone())));
         assert!(cluster.apply(&write).is_err());
-        assert!(cluster.apply(&Change::RequireEdition(Edition(4))).is_err());
+        assert!(cluster.apply(&Change::RequireEdition(Edition(2))).is_err());
 
         cluster.apply(&require).unwrap();
+        assert!(cluster.apply(&Change::RequireEdition(Edition(4))).is_err());
         assert_eq!(judge(&cluster, ["332", "322", "332"]), (Finishing, Lagging(vec![1])));
         assert_eq!(judge(&cluster, ["332", "222", "332"]), (Finishing, Outdated(vec![1])));
         assert_eq!(judge(&cluster, ["332", "down", "332"]), (Finishing, Silent(vec![1])));

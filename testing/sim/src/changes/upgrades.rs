@@ -15,12 +15,13 @@ const DITHERING: Duration = Duration::from_secs(14);
 
 pub(crate) async fn run(sim: Sim) {
     let (mut rng, old) = (sim.rng(), sim.world().cluster().editions().written);
-    let (until, finisher) = (sim.now() + DITHERING, sim.spawn(finish(sim.clone(), old.next())));
+    let new = old.next().max(Edition::NEWEST);
+    let (until, finisher) = (sim.now() + DITHERING, sim.spawn(finish(sim.clone(), new)));
     while !finisher.has_ended() {
         let cluster = sim.world().cluster();
-        let outdated = sim.world().nodes_built_before(old.next());
+        let outdated = sim.world().nodes_built_before(new);
         if !outdated.is_empty() {
-            sim.world().install(rng.pick(&outdated), old.next());
+            sim.world().install(rng.pick(&outdated), new);
         } else if sim.now() < until && cluster.editions().written == old && rng.chance(0.5) {
             sim.world().install(rng.pick(&Vec::from_iter(cluster.present_nodes())), old);
             sim.world().coverage.note("upgrade: node rolled back");
@@ -29,8 +30,8 @@ pub(crate) async fn run(sim: Sim) {
         sim.sleep(rng.millis(0..=500)).await;
     }
     sim.world().coverage.note("upgrade: finished");
-    let outdated = sim.world().nodes_built_before(old.next());
-    outdated.into_iter().for_each(|node| sim.world().install(node, old.next()));
+    let outdated = sim.world().nodes_built_before(new);
+    outdated.into_iter().for_each(|node| sim.world().install(node, new));
 }
 
 /// As `meridian upgrade finish` does, run again whenever it is refused.

@@ -24,7 +24,7 @@ use serde::{Deserialize, Serialize};
 pub use sets::SetPlan;
 
 use super::{Cluster, Membership, Move, NodeConfig, Peer, RoleName, Stage, StoreKind, Version};
-use crate::{Edition, Position, Region, Shard, Timeline};
+use crate::{Edition, Editions, Position, Region, Shard, Timeline};
 
 /// A name goes into certificates, hellos and the paths of archives.
 const MAX_NAME_BYTES: usize = 253;
@@ -163,8 +163,9 @@ impl Cluster {
                 Ok(())
             }
             Change::RequireEdition(edition) => {
-                let written = self.editions().written;
-                allow!(edition == written.next(), "edition {edition} does not follow {written}");
+                let Editions { required, written } = self.editions();
+                allow!(edition > written, "edition {edition} does not follow {written}");
+                allow!([written, edition].contains(&required), "edition {required} is next");
                 self.config.next_edition = Some(edition);
                 Ok(())
             }
