@@ -195,8 +195,9 @@ func (w *watch) follow(ctx context.Context, route *route, gateway string, patien
 		text, _ := io.ReadAll(body)
 		why := answer{status: response.StatusCode, body: text}.open().Error
 		if w.page != "" && why != nil && (why.Code == ErrTooOld || why.Code == ErrInvalid) {
-			// Its position has been dropped, or this gateway cannot resume a snapshot.
-			w.page, w.anchor = "", ""
+			// Its position has been dropped, or this gateway cannot resume a snapshot. The anchor stays, so that
+			// the watch fails if the cluster has lost what the earlier pages showed.
+			w.page = ""
 			return nil
 		}
 		return w.ifFinal(opener, why)

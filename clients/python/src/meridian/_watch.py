@@ -119,8 +119,9 @@ class Cursor:
             self._session.credentials != self._credentials,
         )
         if self._page and self._is_first and isinstance(error, TooOld | Invalid):
-            # Its position has been dropped, or this gateway cannot resume a snapshot.
-            self._page, self._anchor = None, ""
+            # Its position has been dropped, or this gateway cannot resume a snapshot. The anchor
+            # stays, so that the watch fails if the cluster has lost what the earlier pages showed.
+            self._page = None
         elif error and not (isinstance(error, Denied) and has_new_token):
             raise error
 

@@ -219,8 +219,9 @@ public final class Watch implements Iterable<Event>, AutoCloseable {
     if (why != null
         && isInMidSnapshot()
         && (why.code() == Failure.Code.TOO_OLD || why.code() == Failure.Code.INVALID)) {
-      // Its position has been dropped, or this gateway cannot resume a snapshot.
-      cursor = Cursor.snapshot();
+      // Its position has been dropped, or this gateway cannot resume a snapshot. The bookmark
+      // stays, so that the watch fails if the cluster has lost what the earlier pages showed.
+      cursor = new Cursor.InSnapshot("", anchor);
     } else if (why != null) {
       throwIfFinal(why);
     }
