@@ -9,12 +9,14 @@ import itertools
 import os
 import pstats
 from concurrent.futures import ThreadPoolExecutor
+from contextlib import suppress
+from multiprocessing.pool import ThreadPool
 
 import httpx
 import pytest
-from meridian import AsyncClient, Client, Invalid, Unknown, update
+from meridian import AsyncClient, Client, Invalid, Unknown, all_of, update, when
 
-from harness import PATIENCE, Cluster
+from harness import PATIENCE, Cluster, Port
 from servers import Proxy
 
 
@@ -44,8 +46,31 @@ def book_as_map(attempt, key):
     return map(attempt.write, [update(key).set(n=1)])
 
 
+def book_in_a_thread_pool(attempt, key):
+    with ThreadPoolExecutor() as pool:
+        return pool.submit(book, attempt, key)
+
+
+def book_in_many_threads(attempt, key):
+    return [book_in_a_thread_pool(attempt, key)]
+
+
+def book_in_a_multiprocessing_pool(attempt, key):
+    with ThreadPool(1) as pool:
+        return pool.apply_async(book, (attempt, key))
+
+
 @pytest.mark.parametrize(
-    "lazy", [book_as_coroutine, book_as_generator, book_as_async_generator, book_as_map]
+    "lazy",
+    [
+        book_as_coroutine,
+        book_as_generator,
+        book_as_async_generator,
+        book_as_map,
+        book_in_a_thread_pool,
+        book_in_many_threads,
+        book_in_a_multiprocessing_pool,
+    ],
 )
 def test_a_function_that_returns_its_work_undone_commits_nothing(node, own, lazy):
     def begin(attempt):
@@ -61,6 +86,72 @@ def test_a_function_that_returns_its_work_undone_commits_nothing(node, own, lazy
         with pytest.raises(TypeError, match="has yet to run"):
             asyncio.run(AsyncClient(node.url()).transact(begin_async))
         assert client.read(own, latest=True)[own] == {}
+
+
+FREE, TAKE = when("slot/1", "holder").is_absent(), update("slot/1").set(holder="truck/1")
+WRONG_CALLS = {
+    "write(list)": lambda it: it.write([TAKE]),
+    "write(two)": lambda it: it.write(TAKE, TAKE),
+    "write(None)": lambda it: it.write(None),
+    "write(condition)": lambda it: it.write(FREE),
+    "require(list)": lambda it: it.require([FREE]),
+    "require(False)": lambda it: it.require(False),
+    "require(when)": lambda it: it.require(when("slot/1", "holder")),
+    "require(update)": lambda it: it.require(TAKE),
+    "get(no attribute)": lambda it: it.get("slot/1", None),
+    "get(attributes)": lambda it: it.get("slot/1", ["holder"]),
+    "read(bytes)": lambda it: it.read(b"slot/1"),
+    "read(number)": lambda it: it.read("slot/1", 1),
+    "search(text)": lambda it: it.search("holder"),
+}
+
+
+@pytest.mark.parametrize("call", WRONG_CALLS)
+def test_a_wrong_argument_fails_the_transaction_though_it_is_caught(node, own, call):
+    def body(attempt):
+        book(attempt, own)
+        with suppress(TypeError):
+            WRONG_CALLS[call](attempt)
+            passed.append(call)
+
+    async def async_body(attempt):
+        book(attempt, own)
+        with suppress(TypeError):
+            if reading := WRONG_CALLS[call](attempt):
+                await reading
+            passed.append(call)
+
+    passed = []
+    with node.client() as client:
+        with pytest.raises(TypeError):
+            client.transact(body)
+        with pytest.raises(TypeError):
+            asyncio.run(AsyncClient(node.url(), timeout=PATIENCE).transact(async_body))
+        assert (passed, client.read(own, latest=True)[own]) == ([], {})
+
+
+@pytest.mark.parametrize(
+    "build",
+    [
+        lambda _: update("a").set({None: 1}),
+        lambda _: update("a").copy("n", source="bn"),
+        lambda _: update({"from": {"entity": "a", "attribute": "next"}}),
+        lambda _: all_of(TAKE),
+        lambda client: client.prepare_write_if([TAKE], []),
+        lambda client: client.prepare_write_if([], [FREE]),
+    ],
+)
+def test_a_wrong_argument_builds_no_other_request(node, build):
+    with pytest.raises(TypeError):
+        build(node.client())
+
+
+def test_one_address_is_one_other_region(node, own):
+    with Port() as down:
+        client = Client(f"127.0.0.1:{down.number}", other_regions=node.url(), timeout=PATIENCE)
+        regions = [route.gateways for route in client._session._routes]
+        assert regions[1:] == [[node.url()]]
+        assert client.get(own) == {}
 
 
 CALLS = {

@@ -26,11 +26,12 @@ from ._types import (
     Page,
     Snapshot,
     encode_time,
+    expect,
     parse_entities,
     parse_marks,
     parse_outcome,
 )
-from ._updates import Condition, Update
+from ._updates import Condition, Update, conditions_json
 
 AnyConnections = TypeVar("AnyConnections", Connections, AsyncConnections)
 
@@ -44,7 +45,8 @@ def claimed_holder(token: str) -> str | None:
 
 def listed(given: str | Iterable[str]) -> list[str]:
     """A string is one item, and not a list of letters."""
-    return [given] if isinstance(given, str) else list(given)
+    items = [given] if isinstance(given, str) else given
+    return [expect(it, str, "a key, a name or an address") for it in items]
 
 
 def given(**fields: Any) -> Json:
@@ -96,7 +98,7 @@ class Core(Generic[AnyConnections]):
         self,
         gateways: str | Sequence[str],
         *,
-        other_regions: Iterable[str | Sequence[str]] = (),
+        other_regions: str | Iterable[str | Sequence[str]] = (),
         token: str | None = None,
         tls: ssl.SSLContext | str | os.PathLike[str] | None = None,
         timeout: float = 5.0,
@@ -116,6 +118,8 @@ class Core(Generic[AnyConnections]):
             label: Starts the client's name, which subscribers see in ids.
         """
         scheme = "https://" if tls else "http://"
+        if isinstance(other_regions, str):
+            other_regions = [other_regions]
         regions = [
             [(url if "://" in url else scheme + url).rstrip("/") for url in listed(region)]
             for region in [gateways, *other_regions]
@@ -216,8 +220,8 @@ class Core(Generic[AnyConnections]):
         id: RequestId | None = None,
     ) -> PreparedRequest[Outcome]:
         """The same, for `write_if`."""
-        writes = [write for update in updates for write in update._writes()]
-        return self._commit([], [condition.json for condition in conditions], writes, id=id)
+        writes = [write for it in updates for write in expect(it, Update, "an update")._writes()]
+        return self._commit([], conditions_json(conditions), writes, id=id)
 
     def _write_regional(self, update: Update, id: RequestId | None) -> PreparedRequest[None]:
         return PreparedRequest(

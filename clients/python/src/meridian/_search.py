@@ -5,7 +5,7 @@ from dataclasses import dataclass, field
 from typing import Any, TypeAlias, TypedDict
 
 from ._errors import Invalid
-from ._types import Json, Marks, Page, Value, encode, parse_entities, parse_marks
+from ._types import Json, Marks, Page, Value, encode, expect, parse_entities, parse_marks
 
 
 class Filter(TypedDict, total=False):
@@ -46,7 +46,8 @@ def encode_where(where: Where | None) -> Json:
             return {word: operand(word, given) for word, given in wanted.items()}
         return encode(wanted)
 
-    return {name: condition(wanted) for name, wanted in (where or {}).items()}
+    tests = {} if where is None else expect(where, Mapping, "`where`")
+    return {expect(name, str, "an attribute's name"): condition(it) for name, it in tests.items()}
 
 
 def parse_hits(json: Json, earlier_count: int | None) -> EntityPage:

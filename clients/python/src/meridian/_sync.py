@@ -7,7 +7,7 @@ from datetime import datetime
 from typing import Any, Self
 
 from ._connections import TRANSPORT_ERRORS, Connections
-from ._core import Core, listed, page_fields, search_fields
+from ._core import Core, page_fields, search_fields
 from ._forgotten import StreamSearch
 from ._ids import RequestId
 from ._resend import Answer, PreparedRequest, Send, StepResult, Steps, Written, make_id, resume
@@ -99,7 +99,8 @@ class Client(Core[Connections]):
 
         After a conflict it is run again on fresh values, so it should have no other side effects.
         If it raises, nothing is written. Raises `Contended` if it runs out of attempts or of time,
-        and `TypeError` if `body` returns an awaitable or an iterator, whose work is yet to be done.
+        and `TypeError` if `body` returns an awaitable, a future or an iterator, whose work may not
+        be done. A wrong argument to the attempt fails the call, even if `body` catches the error.
 
         A run that only reads, or that raises, is checked too: it is run again if it has missed a
         write that was acked before this call. With `recent` it is not, and so waits for no other
@@ -326,14 +327,14 @@ class Attempt(BaseAttempt):
 
     def get(self, entity: str, attribute: str) -> Value | None:
         """Reads one attribute, or `None` if it is absent."""
-        return self.read(entity, attribute)[entity].get(attribute)
+        return self.read(*self._one_field(entity, attribute))[entity].get(attribute)
 
     def read(
         self, entities: str | Iterable[str], attributes: str | Iterable[str] | None = None
     ) -> Snapshot:
         """A write to any attribute read is a conflict, so name only those that matter."""
         # Listing them may wait for another thread's read.
-        keys, names = listed(entities), None if attributes is None else listed(attributes)
+        keys, names = self._selection(entities, attributes)
         with self._lock:
             return self._client._run(self._read(keys, names))
 
@@ -344,4 +345,4 @@ class Attempt(BaseAttempt):
         conflict if another transaction adds an entity to the result, or takes one out.
         """
         with self._lock:
-            return self._client._run(self._search(where, text))
+            return self._client._run(self._search(self._question(where, text)))

@@ -24,10 +24,13 @@ import threading
 import time
 from collections import deque
 from collections.abc import AsyncIterator, Awaitable, Callable, Coroutine, Iterable, Iterator
+from concurrent.futures import Future
 from contextlib import contextmanager
 from contextvars import ContextVar
 from dataclasses import dataclass, field, replace
-from typing import Any, Self
+from functools import wraps
+from multiprocessing.pool import AsyncResult
+from typing import Any, Concatenate, ParamSpec, Self
 
 from ._core import Core, given, listed
 from ._errors import (
@@ -57,6 +60,7 @@ from ._types import (
     Value,
     decode,
     encode,
+    expect,
     parse_outcome,
 )
 from ._updates import Condition, Update
@@ -66,6 +70,11 @@ _PIPELINED_RUNS = 6
 
 _MOST_HITS = 1_000
 """The cluster takes no more with one transaction."""
+
+_UNDER_WAY = (Awaitable, Future, AsyncResult, threading.Thread)
+"""These stand for work that may be going on, or may have failed."""
+
+_Arguments = ParamSpec("_Arguments")
 
 _ATTEMPT: ContextVar["BaseAttempt | None"] = ContextVar("attempt", default=None)
 
@@ -81,14 +90,37 @@ def require_outside_transaction() -> None:
 
 def _require_finished(value: object) -> None:
     """Calling a coroutine or a generator runs none of it, so its writes would be left out."""
-    if isinstance(value, Awaitable | Iterator | AsyncIterator):
-        if isinstance(value, Coroutine):
-            value.close()
+    items = [*value.values()] if isinstance(value, dict) else value
+    inside = items if isinstance(items, list | tuple | set) else ()
+    unfinished: list[object] = [it for it in inside if isinstance(it, _UNDER_WAY)]
+    if isinstance(value, (*_UNDER_WAY, Iterator, AsyncIterator)):
+        unfinished = [value]
+    for it in unfinished:
+        if isinstance(it, Coroutine):
+            it.close()
+    if unfinished:
         raise TypeError(
-            f"the transaction's function returned an object of type {type(value).__name__}, which "
-            "has yet to run, so nothing was written; await it with an `AsyncClient`, or return a "
-            "list in place of an iterator"
+            f"the transaction's function returned an object of type {type(unfinished[0]).__name__}"
+            ", which has yet to run or to be waited for, so nothing was written; wait for its "
+            "result, await it with an `AsyncClient`, or return a list in place of an iterator"
         )
+
+
+def _fails_the_run(
+    method: Callable[Concatenate["BaseAttempt", _Arguments], T],
+) -> Callable[Concatenate["BaseAttempt", _Arguments], T]:
+    """A run that has been refused an argument commits nothing, even if its function goes on."""
+
+    @wraps(method)
+    def checked(attempt: "BaseAttempt", /, *args: _Arguments.args, **named: _Arguments.kwargs) -> T:
+        try:
+            return method(attempt, *args, **named)
+        except Exception as error:
+            with attempt._lock:
+                attempt._wrong_argument = attempt._wrong_argument or error
+            raise
+
+    return checked
 
 
 @dataclass
@@ -136,16 +168,36 @@ class BaseAttempt:
         """A function may hand its attempt to other threads. Their calls take turns."""
         self._start(None, {})
 
+    @_fails_the_run
     def require(self, condition: Condition) -> None:
         """The transaction is declined, and not run again, unless this holds where it commits.
 
         It is tested after the writes so far.
         """
-        self._add(condition)
+        self._add(expect(condition, Condition, "the argument of `require`"))
 
+    @_fails_the_run
     def write(self, update: Update) -> None:
         """Adds a write, which applies after those so far."""
+        expect(update, Update, "the argument of `write`")._writes()
         self._add(update)
+
+    @_fails_the_run
+    def _selection(
+        self, entities: str | Iterable[str], attributes: str | Iterable[str] | None
+    ) -> tuple[list[str], list[str] | None]:
+        keys, names = listed(entities), None if attributes is None else listed(attributes)
+        if names == []:
+            raise Invalid("name at least one attribute, or give `None` for all")
+        return keys, names
+
+    @_fails_the_run
+    def _one_field(self, entity: str, attribute: str) -> tuple[str, str]:
+        return expect(entity, str, "a key"), expect(attribute, str, "an attribute's name")
+
+    @_fails_the_run
+    def _question(self, where: Where | None, text: str) -> Json:
+        return {"where": encode_where(where), "text": expect(text, str, "`text`")}
 
     def _add(self, step: Condition | Update) -> None:
         with self._lock:
@@ -194,6 +246,7 @@ class BaseAttempt:
         self._writes: list[Json] = []
         self._pending: deque[Condition | Update] = deque()
         """What has yet to join those two, since that may take a read."""
+        self._wrong_argument: Exception | None = None
 
     def _time_left(self) -> float:
         return self._deadline - time.monotonic()
@@ -210,13 +263,8 @@ class BaseAttempt:
         self._anchor = prepared._answer["bookmark"]
         return result
 
-    def _read(
-        self, entities: str | Iterable[str], attributes: str | Iterable[str] | None
-    ) -> Steps[Snapshot]:
-        keys, names = listed(entities), None if attributes is None else listed(attributes)
+    def _read(self, keys: list[str], names: list[str] | None) -> Steps[Snapshot]:
         self._require_unended()
-        if names == []:
-            raise Invalid("name at least one attribute, or give `None` for all")
         yield from self._take_pending()
         position = yield from self._fetch(keys, names)
         stored = {key: self._known[key].select(names) for key in keys}
@@ -255,14 +303,13 @@ class BaseAttempt:
                 self._learn(found, names, prepared._answer.get("pending", []))
         return self._snapshot
 
-    def _search(self, where: Where | None, text: str) -> Steps[list[str]]:
+    def _search(self, question: Json) -> Steps[list[str]]:
         self._require_unended()
         if self._is_pipelined:
             raise Invalid(
                 "a pipelined transaction cannot search, since the index has no pending values"
             )
         yield from self._take_pending()
-        question: Json = {"where": encode_where(where), "text": text}
         if (key := repr(question)) not in self._searches:
             # The cluster refuses any question that is not for one value of one attribute.
             hits = yield from self._fetch_hits(question)
@@ -388,6 +435,10 @@ class BaseAttempt:
     def _finish(self, value: T) -> Steps[Transacted[T] | None]:
         """Commits the run that returned `value`. `None` if there is to be another."""
         _require_finished(value)
+        if wrong_argument := self._wrong_argument:
+            if (yield from self._recover(wrong_argument)):
+                return None
+            raise wrong_argument
         try:
             yield from self._take_pending()
         except Error as error:

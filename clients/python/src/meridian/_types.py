@@ -12,6 +12,13 @@ Marks: TypeAlias = dict[str, int]
 """By attribute: the `as_of` or `set_as_of` of the write that set it, if that had one."""
 
 
+def expect(given: T, kind: type, what: str) -> T:
+    """Type hints bind nobody, and JSON would turn a wrong argument into another request."""
+    if not isinstance(given, kind):
+        raise TypeError(f"{what} must be one {kind.__name__}, and not {type(given).__name__}")
+    return given
+
+
 def encode(value: Value | None) -> Any:
     return {"base64": base64.b64encode(value).decode()} if isinstance(value, bytes) else value
 

@@ -1,12 +1,12 @@
 """Builders for writes and conditions. They are immutable: each method returns a new object."""
 
-from collections.abc import Mapping
+from collections.abc import Iterable, Mapping
 from dataclasses import dataclass, field, replace
 from datetime import datetime
 from typing import Any
 
 from ._errors import Invalid
-from ._types import Json, Value, encode, encode_time
+from ._types import Json, Value, encode, encode_time, expect
 
 
 @dataclass(frozen=True)
@@ -41,6 +41,8 @@ class Update:
 
         In a transaction's function, that is after the function's earlier writes.
         """
+        if isinstance(source, str):
+            raise TypeError("`source` must be an entity and an attribute, and not one str")
         return self._with("copy", {attribute: _field(*source)})
 
     def as_of(self, mark: int | datetime) -> "Update":
@@ -59,6 +61,8 @@ class Update:
         return replace(self, _set_as_of=_mark("set_as_of", mark))
 
     def _with(self, kind: str, edits: Json) -> "Update":
+        for name in edits:
+            expect(name, str, "an attribute's name")
         others = ("set", "add", "copy") if kind == "add" else {"set", "add", "copy"} - {kind}
         if any(name in self.json.get(other, ()) for other in others for name in edits):
             json = {"entity": self.json["entity"], kind: edits}
@@ -89,7 +93,7 @@ def _mark(name: str, mark: int | datetime) -> Json:
 
 def update(entity: str) -> Update:
     """Starts an update of the entity with this key. The entity need not exist."""
-    return Update({"entity": entity})
+    return Update({"entity": expect(entity, str, "a key")})
 
 
 def update_from(entity: str, attribute: str) -> Update:
@@ -102,12 +106,12 @@ def update_from(entity: str, attribute: str) -> Update:
 
 def remove(entity: str) -> Update:
     """Removes the whole entity, before any other change in the same update."""
-    return Update({"entity": entity, "remove": True})
+    return Update(update(entity).json | {"remove": True})
 
 
 def erase(entity: str) -> Update:
     """Like `remove`, but the entity's history so far goes too. See `Client.erase`."""
-    return Update({"entity": entity, "remove": True, "erase": True})
+    return Update(remove(entity).json | {"erase": True})
 
 
 @dataclass(frozen=True)
@@ -159,12 +163,17 @@ def when(entity: str, attribute: str) -> When:
 
 
 def all_of(*conditions: Condition) -> Condition:
-    return Condition({"all": [condition.json for condition in conditions]})
+    return Condition({"all": conditions_json(conditions)})
 
 
 def any_of(*conditions: Condition) -> Condition:
-    return Condition({"any": [condition.json for condition in conditions]})
+    return Condition({"any": conditions_json(conditions)})
+
+
+def conditions_json(conditions: Iterable[Condition]) -> list[Json]:
+    return [expect(it, Condition, "a condition").json for it in conditions]
 
 
 def _field(entity: str, attribute: str) -> Json:
-    return {"entity": entity, "attribute": attribute}
+    expect(attribute, str, "an attribute's name")
+    return {"entity": expect(entity, str, "a key"), "attribute": attribute}
