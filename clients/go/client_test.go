@@ -200,3 +200,41 @@ func TestATransactionRefusesASearchAndEndsWithItsFunction(t *testing.T) {
 	_, err = kept.Get("e", "n")
 	expectError(t, err, ErrInvalid)
 }
+
+func TestAWrongArgumentFailsTheRunThoughItsErrorIsPassedOver(t *testing.T) {
+	for name, call := range map[string]func(*Tx){
+		"Get":     func(tx *Tx) { _, _ = tx.Get("\xff", "n") },
+		"Read":    func(tx *Tx) { _, _ = tx.Read([]string{"e"}, "\xff") },
+		"Search":  func(tx *Tx) { _, _ = tx.Search("n", []string{"a"}) },
+		"Require": func(tx *Tx) { tx.Require(Condition{}) },
+		"All":     func(tx *Tx) { tx.Require(All(When("e", "n").Equals(struct{}{}))) },
+		"Write":   func(tx *Tx) { tx.Write(Entity("e").Set("n", 1).AsOf(1)) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			client, sent := scripted(t, scriptedAnswer{200, `"outcome": "committed", "position": 1`})
+			_, err := client.Transact(t.Context(), func(_ context.Context, tx *Tx) error {
+				tx.Write(Entity("e").Set("n", 1))
+				call(tx)
+				return nil
+			})
+			expectError(t, err, ErrInvalid)
+			expect(t, len(sent()), 0)
+		})
+	}
+}
+
+func TestARequestThatHasBeenSentKeepsItsID(t *testing.T) {
+	id := RequestID{Client: "scanner", Sequence: 1, Stamp: "s"}
+	committed := scriptedAnswer{200, `"outcome": "committed", "position": 1`}
+	client, _ := scripted(t, scriptedAnswer{504, failing(ErrUnknown)}, scriptedAnswer{401, failing(ErrUnauthenticated)}, committed)
+	inDoubt, answered := client.PrepareWriteIf(nil, Entity("e").Add("n", 1)), client.PrepareWriteIf(nil, Entity("e").Add("n", 1))
+	_, err := inDoubt.Send(t.Context())
+	expectError(t, err, ErrUnknown)
+	must(answered.Send(t.Context()))
+	for _, request := range []*Request[Position]{inDoubt, answered} {
+		func() {
+			defer func() { expect(t, recover(), "meridian: a request that has been sent must keep its id") }()
+			request.WithID(id)
+		}()
+	}
+}

@@ -67,8 +67,13 @@ func (id RequestID) check() error {
 // An earlier process may have sent the request, so [Request.Send] treats it as one whose outcome is
 // unknown: it gives the first outcome, and never says that nothing has run unless the request is
 // invalid in every send.
+//
+// It panics if the request has been sent, since that could then take effect twice.
 func (r *Request[T]) WithID(id RequestID) *Request[T] {
 	c, err := r.call, id.check()
+	if c.wasSent {
+		panic("meridian: a request that has been sent must keep its id")
+	}
 	c.release()
 	c.givenName, c.settledBelow, c.holder = id.Client, id.SettledBelow, id.Holder
 	for at, it := range c.parts {

@@ -80,6 +80,8 @@ type call struct {
 	// pointers give a transaction's From writes their keys.
 	pointers   []Field
 	isAnswered bool
+	// wasSent says that this process has tried to send it.
+	wasSent bool
 	// wasRelayed says that an HTTP proxy may have run it before the send that was last answered.
 	wasRelayed bool
 }

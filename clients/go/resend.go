@@ -204,7 +204,7 @@ func (d *delivery) send(ctx context.Context) {
 		}
 		return
 	}
-	d.holder = to.credentials.holder
+	d.holder, d.wasSent = to.credentials.holder, true
 	got, it, mayHaveRun := d.post(ctx, to, d.path, body)
 	if whileClosed && got.wasTaken() {
 		route.hold.opened()

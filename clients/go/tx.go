@@ -9,13 +9,14 @@ import (
 )
 
 // Tx is one run of a transaction's function. It reads from one snapshot, with its own writes laid over
-// that. Goroutines may share it until the function returns; after that it does nothing.
+// that. Goroutines may share it until the function returns; after that it does nothing. A wrong argument to
+// any method fails the run with [ErrInvalid], even if the function passes over the error.
 type Tx struct {
 	mutex    sync.Mutex
 	attempt  *attempt
 	hasEnded atomic.Bool
-	// failedWrite fails the whole run, which must not commit without one of its writes.
-	failedWrite error
+	// failure fails the whole run, which must not commit after a wrong argument or without one of its writes.
+	failure error
 }
 
 type txKey struct{}
@@ -43,7 +44,7 @@ func (a *attempt) call(body func(context.Context, *Tx) error) error {
 	if err != nil {
 		return err
 	}
-	return tx.failedWrite
+	return tx.failure
 }
 
 // query tells the gateway whether the transaction has begun, since it sheds only one that has not.
@@ -55,14 +56,18 @@ func (a *attempt) query(path string, body object, reply any) error {
 	return a.client.queryAt(a.ctx, at, path, body, &a.anchor, reply)
 }
 
-func (tx *Tx) step(do func(*attempt) error) error {
+// step first checks the arguments, which are given as they would be sent.
+func (tx *Tx) step(arguments any, do func(*attempt) error) error {
 	tx.mutex.Lock()
 	defer tx.mutex.Unlock()
 	if tx.hasEnded.Load() {
 		return invalid("this run of the transaction's function has ended")
 	}
-	if tx.failedWrite != nil {
-		return tx.failedWrite
+	if tx.failure == nil {
+		_, tx.failure = encode(arguments)
+	}
+	if tx.failure != nil {
+		return tx.failure
 	}
 	return do(tx.attempt)
 }
@@ -77,7 +82,7 @@ func (tx *Tx) Get(entity, attribute string) (any, error) {
 // conflicts with any write to them.
 func (tx *Tx) Read(entities []string, attributes ...string) (Snapshot, error) {
 	found := Snapshot{Entities: map[string]Values{}}
-	err := tx.step(func(a *attempt) error {
+	err := tx.step([]any{entities, attributes}, func(a *attempt) error {
 		err := a.fetch(selection{entities, attributes}, Recent())
 		for at := 0; at < len(entities) && err == nil; at++ {
 			found.Entities[entities[at]], err = a.entity(entities[at], attributes)
@@ -124,8 +129,8 @@ func (a *attempt) entity(key string, names []string) (Values, error) {
 // cannot be applied, the run fails with that error.
 func (tx *Tx) Write(updates ...Update) {
 	for _, update := range updates {
-		_ = tx.step(func(a *attempt) error {
-			tx.failedWrite = a.write(update)
+		_ = tx.step(update.writes(), func(a *attempt) error {
+			tx.failure = a.write(update)
 			return nil
 		})
 	}
@@ -134,7 +139,7 @@ func (tx *Tx) Write(updates ...Update) {
 // Require has the transaction declined, and not run again, unless the condition holds where it
 // commits. It is tested after the writes so far.
 func (tx *Tx) Require(condition Condition) {
-	_ = tx.step(func(a *attempt) error {
+	_ = tx.step(conditionsJSON([]Condition{condition}), func(a *attempt) error {
 		if a.writes > 0 {
 			condition = All(condition)
 			condition.json["after_writes"] = a.writes

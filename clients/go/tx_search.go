@@ -25,7 +25,7 @@ type searchRead struct {
 // It is invalid unless the attribute is both indexed and transactional; if there are over 1,000 hits;
 // and in a [Pipelined] transaction.
 func (tx *Tx) Search(attribute string, value any) (hits []string, _ error) {
-	err := tx.step(func(a *attempt) error {
+	err := tx.step([]any{attribute, normal(value)}, func(a *attempt) error {
 		search, err := a.search(attribute, normal(value))
 		if err == nil {
 			hits, err = a.hitsAfterWrites(search)

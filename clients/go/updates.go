@@ -47,8 +47,9 @@ func (u Update) Set(attribute string, value any) Update {
 // SetAll is Set for each of the values.
 func (u Update) SetAll(values Values) Update {
 	var edits []edit
-	for attribute, value := range values {
-		edits = append(edits, edit{"set", attribute, normal(value)})
+	// A map's order differs in each process, and a resend with a saved id must be the same request.
+	for _, attribute := range slices.Sorted(maps.Keys(values)) {
+		edits = append(edits, edit{"set", attribute, normal(values[attribute])})
 	}
 	return u.with(edits...)
 }
@@ -169,6 +170,9 @@ func group(kind string, conditions []Condition) Condition {
 
 func conditionsJSON(conditions []Condition) (json []object) {
 	for _, it := range conditions {
+		if it.json == nil {
+			it.json = object{"all": invalid("a Condition must be made by When, All or Any")}
+		}
 		json = append(json, it.json)
 	}
 	return json

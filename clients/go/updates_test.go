@@ -25,3 +25,12 @@ func TestAChainOfSetsSeldomCopiesItsEdits(t *testing.T) {
 		t.Fatalf("they were copied %d times", copies)
 	}
 }
+
+func TestTheOrderOfAMapDoesNotChangeARequest(t *testing.T) {
+	build := func() []object {
+		return Entity("e").Add("c", 1).SetAll(Values{"a": 1, "b": 2, "c": 3, "d": 4, "e": 5}).writes()
+	}
+	for range 100 {
+		expect(t, build(), build())
+	}
+}
