@@ -1,8 +1,11 @@
 package meridian.client;
 
+import java.util.Arrays;
 import java.util.Collection;
+import java.util.Collections;
 import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.locks.Lock;
 import java.util.concurrent.locks.ReentrantLock;
@@ -11,7 +14,8 @@ import java.util.function.Supplier;
 /**
  * One run of a transaction's function. It reads from one snapshot, with its own writes laid over
  * that. Threads may share it until the function returns; after that, every method throws {@link
- * IllegalStateException}.
+ * IllegalStateException}. After a wrong argument, such as null, the run commits nothing, even if
+ * the function catches the exception.
  */
 public final class Transaction {
   private final ReadSet reads;
@@ -20,8 +24,8 @@ public final class Transaction {
   private final Lock lock = new ReentrantLock();
   private boolean hasEnded;
 
-  /** Fails the whole run, which must not commit without one of its writes. */
-  private RuntimeException failedWrite;
+  /** Fails the whole run, which must not commit after a wrong argument or a failed write. */
+  private RuntimeException failure;
 
   Transaction(ReadSet reads, WriteSet writes, boolean isPipelined) {
     this.reads = reads;
@@ -31,18 +35,18 @@ public final class Transaction {
 
   /** Reads one attribute. Only a write to that attribute conflicts with this. */
   public Optional<Value> get(String key, String attribute) {
-    return read(List.of(key), attribute).get(key).get(attribute);
+    return read(Collections.singleton(key), attribute).get(key).get(attribute);
   }
 
   /** Reads one whole entity. Any write to it conflicts with this. */
   public Entity get(String key) {
-    return read(List.of(key)).get(key);
+    return read(Collections.singleton(key)).get(key);
   }
 
   /** Reads several entities in one call. With no attributes named, it reads them whole. */
   public Snapshot read(Collection<String> keys, String... attributes) {
-    List<String> wanted = List.copyOf(keys);
-    List<String> names = List.of(attributes);
+    List<String> wanted = orFailRun(() -> names(keys));
+    List<String> names = orFailRun(() -> names(Arrays.asList(attributes)));
     return step(
         () -> {
           reads.fetch(wanted, names);
@@ -66,7 +70,9 @@ public final class Transaction {
       throw new InvalidRequestException(
           "a pipelined transaction cannot search, since the index has no pending values");
     }
-    return step(() -> writes.search(attribute, Value.of(value)));
+    orFailRun(() -> names(Collections.singleton(attribute)));
+    Value wanted = orFailRun(() -> Value.of(value));
+    return step(() -> writes.search(attribute, wanted));
   }
 
   /**
@@ -74,16 +80,7 @@ public final class Transaction {
    * this throws, the run commits nothing, even if the function catches the exception.
    */
   public void write(Update... updates) {
-    step(
-        () -> {
-          try {
-            List.of(updates).forEach(writes::add);
-          } catch (RuntimeException e) {
-            failedWrite = e;
-            throw e;
-          }
-          return null;
-        });
+    buffer(() -> List.of(updates).forEach(writes::add));
   }
 
   /**
@@ -91,11 +88,33 @@ public final class Transaction {
    * condition holds where it commits. It is tested on what the writes so far leave.
    */
   public void require(Condition condition) {
-    step(
+    buffer(() -> writes.require(Objects.requireNonNull(condition, "condition")));
+  }
+
+  private static List<String> names(Collection<String> given) {
+    List<String> names = List.copyOf(given);
+    names.forEach(Json::requireUnicode);
+    return names;
+  }
+
+  private void buffer(Runnable action) {
+    Supplier<Void> buffered =
         () -> {
-          writes.require(condition);
+          action.run();
           return null;
-        });
+        };
+    step(() -> orFailRun(buffered));
+  }
+
+  private <R> R orFailRun(Supplier<R> action) {
+    try {
+      return action.get();
+    } catch (RuntimeException e) {
+      lock.lock();
+      failure = Objects.requireNonNullElse(failure, e);
+      lock.unlock();
+      throw e;
+    }
   }
 
   private <R> R step(Supplier<R> action) {
@@ -103,8 +122,8 @@ public final class Transaction {
     try {
       if (hasEnded) {
         throw new IllegalStateException("this run of the transaction's function has ended");
-      } else if (failedWrite != null) {
-        throw failedWrite;
+      } else if (failure != null) {
+        throw failure;
       }
       return action.get();
     } finally {
@@ -112,12 +131,12 @@ public final class Transaction {
     }
   }
 
-  /** Ends the run, and gives the failure of one of its writes, or null. */
+  /** Ends the run, and gives what has failed it, or null. */
   RuntimeException end() {
     lock.lock();
     try {
       hasEnded = true;
-      return failedWrite;
+      return failure;
     } finally {
       lock.unlock();
     }

@@ -3,6 +3,7 @@ package meridian.client;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Collection;
 import java.util.Collections;
 import java.util.IdentityHashMap;
 import java.util.Iterator;
@@ -113,16 +114,19 @@ final class Transactor<T, E extends Exception> {
     try {
       value =
           callFunction(new Transaction(reads, writes, options.contains(TransactOption.PIPELINED)));
-    } catch (Exception thrown) {
-      if (thrown instanceof InterruptedException || failureStands(thrown)) {
+    } catch (Exception | Error thrown) {
+      if (thrown instanceof InterruptedException
+          || thrown instanceof OutOfMemoryError
+          || failureStands(thrown)) {
         throw thrown;
       }
       return Optional.empty();
     }
-    if (value != null && isDeferredWork(value.getClass())) {
+    Optional<Class<?>> deferred = deferredWorkIn(value);
+    if (deferred.isPresent()) {
       throw new InvalidRequestException(
           "the transaction's function returned a "
-              + value.getClass().getName()
+              + deferred.get().getName()
               + ", whose work may not have been done, so nothing was written; finish the work before returning");
     }
     if (reads.isRehearsal && !writes.isEmpty() && mayRunAgain) {
@@ -137,17 +141,34 @@ final class Transactor<T, E extends Exception> {
     Boolean wasInFunction = IS_IN_FUNCTION.get();
     IS_IN_FUNCTION.set(true);
     T value;
-    RuntimeException failedWrite;
+    RuntimeException failure;
     try {
       value = function.run(tx);
     } finally {
       IS_IN_FUNCTION.set(wasInFunction);
-      failedWrite = tx.end();
+      failure = tx.end();
     }
-    if (failedWrite != null) {
-      throw failedWrite;
+    if (failure != null) {
+      throw failure;
     }
     return value;
+  }
+
+  /** Looks at the value, and for futures inside a collection or an array. */
+  private static Optional<Class<?>> deferredWorkIn(Object value) {
+    if (value != null && isDeferredWork(value.getClass())) {
+      return Optional.of(value.getClass());
+    }
+    Collection<?> inside = value instanceof Collection<?> items ? items : List.of();
+    if (value instanceof Map<?, ?> map) {
+      inside = map.values();
+    } else if (value instanceof Object[] array) {
+      inside = Arrays.asList(array);
+    }
+    return inside.stream()
+        .filter(it -> it instanceof Future || it instanceof CompletionStage)
+        .findAny()
+        .map(Object::getClass);
   }
 
   private static boolean isDeferredWork(Class<?> type) {
@@ -159,7 +180,7 @@ final class Transactor<T, E extends Exception> {
   }
 
   /** Whether the function would have thrown this on fresh values too. */
-  private boolean failureStands(Exception thrown) {
+  private boolean failureStands(Throwable thrown) {
     ReadSet ended = reads;
     boolean isFailedFetch = ended.failedFetch != null && isCausedBy(thrown, ended.failedFetch);
     boolean needsCheck =

@@ -40,6 +40,20 @@ class ClusterTest {
   }
 
   @Test
+  void aRunThatFailsAnAssertionOnAStaleValueIsRunAgain() {
+    Transacted<Value> done =
+        db.transact(
+            tx -> {
+              Optional<Value> status = tx.get(own, "status");
+              if (status.isEmpty()) {
+                db.write(Update.of(own).set("status", "loaded"));
+              }
+              return status.orElseThrow(AssertionError::new);
+            });
+    assertEquals(Value.of("loaded"), done.value());
+  }
+
+  @Test
   void threadsThatShareAClientEachReadTheirOwnWrites() throws Exception {
     ExecutorService threads = Executors.newFixedThreadPool(16);
     List<Callable<Void>> tasks =

@@ -6,10 +6,12 @@ import static org.junit.jupiter.api.Assertions.assertThrows;
 
 import java.io.IOException;
 import java.math.BigDecimal;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Iterator;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
@@ -76,9 +78,10 @@ class NothingIsSentTest {
 
   @Test
   void aFunctionThatLeavesItsWorkForLaterDoesNotCommit() {
+    var future = new CompletableFuture<>();
     Supplier<Integer> lambda = () -> 1;
     Iterator<Integer> lazy = Stream.of(1).iterator();
-    for (Object later : List.of(new CompletableFuture<>(), Stream.of(1), lazy, lambda)) {
+    for (Object later : List.of(future, List.of(future), Stream.of(1), lazy, lambda)) {
       assertThrows(
           InvalidRequestException.class,
           () ->
@@ -104,6 +107,30 @@ class NothingIsSentTest {
                       DeclinedException.class,
                       () -> tx.write(Update.ofKeyIn("pallet/1", "boxes").set("a", 1)));
                 }));
+  }
+
+  @Test
+  void aFunctionThatCatchesAWrongArgumentDoesNotCommit() {
+    List<Consumer<Transaction>> calls =
+        List.of(
+            tx -> tx.require(null),
+            tx -> tx.write(UPDATE, null),
+            tx -> tx.get(null),
+            tx -> tx.get("pallet/1", null),
+            tx -> tx.read(null),
+            tx -> tx.read(List.of("\ud83d")),
+            tx -> tx.search(null, 1),
+            tx -> tx.search("boxes", List.of(1)));
+    for (Consumer<Transaction> call : calls) {
+      var caught = new ArrayList<RuntimeException>();
+      TransactionFunction<Boolean, RuntimeException> function =
+          tx -> {
+            tx.write(UPDATE);
+            return caught.add(assertThrows(RuntimeException.class, () -> call.accept(tx)));
+          };
+      var thrown = assertThrows(RuntimeException.class, () -> db.transact(function));
+      assertEquals(caught, List.of(thrown));
+    }
   }
 
   @Test
