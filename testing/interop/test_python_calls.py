@@ -133,10 +133,10 @@ def test_a_wrong_argument_fails_the_transaction_though_it_is_caught(node, own, c
 @pytest.mark.parametrize(
     "build",
     [
-        lambda _: update("a").set({None: 1}),
-        lambda _: update("a").copy("n", source="bn"),
-        lambda _: update({"from": {"entity": "a", "attribute": "next"}}),
-        lambda _: all_of(TAKE),
+        lambda _: update("a").set({None: 1}),  # type: ignore[dict-item]
+        lambda _: update("a").copy("n", source="bn"),  # type: ignore[arg-type]
+        lambda _: update({"from": {"entity": "a", "attribute": "next"}}),  # type: ignore[arg-type]
+        lambda _: all_of(TAKE),  # type: ignore[arg-type]
         lambda client: client.prepare_write_if([TAKE], []),
         lambda client: client.prepare_write_if([], [FREE]),
     ],
