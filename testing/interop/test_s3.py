@@ -383,10 +383,13 @@ def test_nothing_is_sent_over_plain_http_by_default(s3, url, tmp_path):
         Proxy(s3.url, lambda request, _: seen.append(request)) as plain,
         Proxy(s3.url, redirect, serving) as secure,
     ):
-        for endpoint in f"http://{plain.address}", f"https://{secure.address}":
+        for endpoint, why in [
+            (f"http://{plain.address}", b"AWS_ALLOW_HTTP"),
+            (f"https://{secure.address}", b"which is not followed"),
+        ]:
             env = os.environ | s3.env | {"AWS_ENDPOINT": endpoint, "SSL_CERT_FILE": authority}
             del env["AWS_ALLOW_HTTP"]
             command = [BINARY, "backup", "--check", url]
             done = subprocess.run(command, capture_output=True, timeout=PATIENCE, env=env)
             assert (done.returncode, seen) == (1, [])
-            assert b"AWS_ALLOW_HTTP" in done.stderr
+            assert why in done.stderr

@@ -4,6 +4,9 @@
 //!
 //! **Every request to S3 must be safe to repeat,** since this reports any failure as one to try again.
 //! A put is either conditional, or writes the same bytes; and no name that is deleted is used again.
+//!
+//! **No redirect is followed.** Another address may answer with any page, whose status would pass for that
+//! of a put, or say that a file exists or is missing.
 
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
@@ -12,14 +15,15 @@ use std::time::Duration;
 use async_trait::async_trait;
 use bytes::Bytes;
 use futures_util::{StreamExt, TryStreamExt, stream};
-use http_body_util::{BodyExt, StreamBody};
-use hyper::header::CONTENT_LENGTH;
+use http_body_util::BodyExt;
+use hyper::StatusCode;
+use hyper::header::{CONTENT_LENGTH, LOCATION};
 use itertools::Itertools;
 use object_store::client::{
-    HttpClient, HttpConnector, HttpError, HttpErrorKind, HttpRequest, HttpResponse,
-    HttpResponseBody, HttpService,
+    HttpClient, HttpConnector, HttpError, HttpErrorKind, HttpRequest, HttpResponse, HttpService,
 };
 use object_store::{ClientConfigKey, ClientOptions};
+use reqwest::redirect::Policy;
 use tokio::sync::Notify;
 use tokio::time::timeout;
 
@@ -44,7 +48,7 @@ impl HttpConnector for Connector {
         let allows_http = options.get_config_value(&ClientConfigKey::AllowHttp).unwrap_or_default();
         let allows_http = ["true", "1", "on", "yes", "y"].contains(&&*allows_http.to_lowercase());
         let client = reqwest::Client::builder().https_only(!allows_http).http1_only();
-        let client = client.connect_timeout(CONNECT_TIMEOUT).build();
+        let client = client.redirect(Policy::none()).connect_timeout(CONNECT_TIMEOUT).build();
         let client = client
             .map_err(|error| object_store::Error::Generic { store: "S3", source: error.into() })?;
         Ok(HttpClient::new(Transport { client, stall: self.stall, has_answered: false.into() }))
@@ -64,6 +68,12 @@ enum Failure {
     Stalled(Duration),
     #[error("the address is not valid, or is plain HTTP, which needs AWS_ALLOW_HTTP=true")]
     Address,
+    #[error(
+        "the server redirects to {0:?}, which is not followed; AWS_ENDPOINT must serve S3 itself"
+    )]
+    Redirected(String),
+    #[error("the server gave up waiting for the request")]
+    TimedOut,
     #[error("{}", anyhow::Chain::new(.0).format(": "))]
     Other(reqwest::Error),
 }
@@ -95,20 +105,37 @@ impl HttpService for Transport {
                 }
             }
         };
+        let (head, body) = hyper::Response::from(response).into_parts();
+        if let Some(place) = head.headers.get(LOCATION).filter(|_| head.status.is_redirection()) {
+            // A query may hold a signature.
+            let place = String::from_utf8_lossy(place.as_bytes());
+            let place = place.split('?').next().unwrap_or_default();
+            return Err(self.retried_if_known(Failure::Redirected(place.into())));
+        }
         self.has_answered.store(true, Ordering::Relaxed);
-        Ok(hyper::Response::from(response).map(|body| until_stalled(body, self.stall)))
+        let body = read_whole(body, self.stall).await?;
+        if head.status == StatusCode::BAD_REQUEST
+            && String::from_utf8_lossy(&body).contains("<Code>RequestTimeout</Code>")
+        {
+            return Err(retried(Failure::TimedOut));
+        }
+        Ok(HttpResponse::from_parts(head, body.into()))
     }
 }
 
 impl Transport {
-    /// A server that has never answered is more likely misnamed than down, so that is said at once.
     fn failed(&self, error: reqwest::Error) -> HttpError {
-        if error.is_builder() || error.is_redirect() {
+        if error.is_builder() {
             return HttpError::new(HttpErrorKind::InvalidRequest, Failure::Address);
         }
-        let is_unknown = error.is_connect() && !self.has_answered.load(Ordering::Relaxed);
-        let failure = Failure::Other(error.without_url());
-        if is_unknown { HttpError::new(HttpErrorKind::Unknown, failure) } else { retried(failure) }
+        let (is_connect, failure) = (error.is_connect(), Failure::Other(error.without_url()));
+        if is_connect { self.retried_if_known(failure) } else { retried(failure) }
+    }
+
+    /// A server that has never answered is more likely misnamed than down, so that is said at once.
+    fn retried_if_known(&self, failure: Failure) -> HttpError {
+        let is_known = self.has_answered.load(Ordering::Relaxed);
+        if is_known { retried(failure) } else { HttpError::new(HttpErrorKind::Unknown, failure) }
     }
 }
 
@@ -121,14 +148,15 @@ fn pieces(bytes: Bytes) -> impl stream::Stream<Item = Result<Bytes, HttpError>> 
     starts.map(move |start| Ok(bytes.slice(start..bytes.len().min(start + PIECE_BYTES))))
 }
 
-fn until_stalled(body: reqwest::Body, stall: Duration) -> HttpResponseBody {
-    let frames = stream::try_unfold(body, move |mut body| async move {
-        let frame =
-            timeout(stall, body.frame()).await.map_err(|_| retried(Failure::Stalled(stall)))?;
-        let frame = frame.transpose().map_err(|error| retried(Failure::Other(error)))?;
-        Ok(frame.map(|frame| (frame, body)))
-    });
-    HttpResponseBody::new(StreamBody::new(frames))
+/// The library repeats no listing, and no error, whose body breaks off. No answer is large, since a long
+/// file is read in parts.
+async fn read_whole(mut body: reqwest::Body, stall: Duration) -> Result<Bytes, HttpError> {
+    let (mut whole, stalled) = (Vec::new(), |_| retried(Failure::Stalled(stall)));
+    while let Some(frame) = timeout(stall, body.frame()).await.map_err(stalled)? {
+        let frame = frame.map_err(|error| retried(Failure::Other(error)))?;
+        whole.extend(frame.into_data());
+    }
+    Ok(whole.concat().into())
 }
 
 #[cfg(test)]
