@@ -186,6 +186,7 @@ def main():
     threading.excepthook = lambda it: record.add(
         "crash", text=f"a liveness probe: {it.exc_value!r}"
     )
+    random.seed(config["name"])
     pairs = itertools.product(cluster.regions, config["services"])
     callers = [Caller(cluster, record, config["name"], *pair) for pair in pairs]
     threads = [started(caller.work, closed) for caller in callers]

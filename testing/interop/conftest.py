@@ -1,4 +1,6 @@
 import gc
+import os
+import random
 import secrets
 from contextlib import ExitStack
 
@@ -14,6 +16,11 @@ def pytest_collection_finish():
     """A full collection of the modules' objects stops every proxy for a tenth of a second or more,
     and a client may take that for a dead gateway."""
     gc.freeze()
+
+
+def pytest_runtest_setup(item):
+    """Each test, with its fixtures, draws the same cases in every run."""
+    random.seed(f"{os.environ.get('MERIDIAN_TEST_SEED', '1')} {item.nodeid}")
 
 
 @pytest.fixture(scope="session")

@@ -10,7 +10,8 @@ use meridian_client::{Client, Config};
 use meridian_model::cluster::ClusterFile;
 use meridian_model::{Cluster, ClusterId, limits};
 use meridian_server::Hello;
-use rand::RngExt;
+use rand::rngs::StdRng;
+use rand::{RngExt, SeedableRng};
 use rustix::process::Signal;
 use serde_json::json;
 
@@ -60,14 +61,15 @@ async fn bad_requests_are_invalid_and_large_ones_within_the_limits_commit() {
 #[tokio::test]
 async fn garbage_on_every_port_harms_nothing() {
     let demo = DemoProcess::start();
-    let mut noise = vec![0; 1 << 16];
+    let seed = std::env::var("MERIDIAN_TEST_SEED").map_or(1, |it| it.parse().unwrap());
+    let (mut noise, mut rng) = (vec![0; 1 << 16], StdRng::seed_from_u64(seed));
     for node in demo.cluster.nodes() {
         let (config_hash, to) = (demo.cluster.config_hash(), node.name.clone());
         let hello = Hello { config_hash, from: "east-1".into(), to, ..Hello::default() }.to_bytes();
         let openings: [&[u8]; 4] = [b"", b"meridian", b"PRI * HTTP/2.0\r\n\r\nSM\r\n\r\n", &hello];
         for address in [&node.api, &node.peer, &node.via["east"]] {
             for opening in openings {
-                rand::rng().fill(&mut noise[..]);
+                rng.fill(&mut noise[..]);
                 let _hung_up =
                     TcpStream::connect(address).unwrap().write_all(&[opening, &noise].concat());
             }
