@@ -17,7 +17,7 @@ import httpx
 from addresses import own_address
 from harness import PATIENCE, Process
 
-RELEASES = ["953ad49e", "0183e45e", "392a65a0"]
+RELEASES = ["953ad49e", "0183e45e", "392a65a0", "c12d1be9"]
 RECORDINGS = Path(__file__).parent / "old_data"
 """It has a folder for each release."""
 OPERATOR = "operator"
@@ -41,6 +41,8 @@ class Site(ExitStack):
         self.env: dict[str, str] = {}
         self.stamp: str | None = None
         """If set, it is put in every request id that is sent."""
+        self.has_marks = False
+        """If set, the stream is asked for its marks."""
         if self.is_bare:
             self.file = folder / "bare/cluster.toml"
             self.regions = ["local"]
@@ -163,7 +165,8 @@ class Site(ExitStack):
 
     def stream(self, region: int, after: int, through: int) -> list[Json]:
         entries = []
-        for name, data in self.events(region, after=after):
+        marks = {"marks": "true"} if self.has_marks else {}
+        for name, data in self.events(region, after=after, **marks):
             if name == "entry" and data["position"] <= through:
                 entries.append(data)
             if data["position"] >= through:

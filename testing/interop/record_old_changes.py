@@ -14,8 +14,9 @@ import sys
 import tempfile
 import time
 from pathlib import Path
+from typing import Any
 
-from harness import Process, eventually
+from harness import Process, eventually, recipe
 from old_site import Json, Site
 from record_old_data import ATTRIBUTES, PAUSE, ROUNDS, Recorder, layout
 
@@ -57,7 +58,7 @@ def record_changed(binary: Path, folder: Path) -> None:
         record_backup(binary, Path(source))
         site.start()
         site.until("init", "--found")
-        succeed(site, "restore", "--from", f"{source}/backup")
+        succeed(site, "restore", "--no-erasures", "--from", f"{source}/backup")
         recorder, numbers = Recorder(site), itertools.count(50)
         # A restored cluster refuses the ids that its source may have run.
         recorder.sequences = itertools.count(100_000)
@@ -109,8 +110,58 @@ def record_moving(binary: Path, folder: Path) -> None:
         recorder.pack("moving")
 
 
+def record_erased(binary: Path, folder: Path) -> None:
+    """It has marks, a purge and later erasures, with a backup from either side of the purge.
+
+    Each of `person/0` to `person/7` begins with a name that no other entity has.
+    """
+    write_layout(folder, ["east"], "127.0.20.3")
+    with Site(binary, folder) as site:
+        site.start()
+        site.until("init", "--found")
+        site.until_healthy()
+        recorder, site.has_marks = Recorder(site), True
+        site.ask("import", recipe=recipe(120))
+
+        def write(number: int, **body: Any) -> int:
+            answer = recorder.call("write", 0, entity=f"person/{number}", **body)
+            return int(answer["position"])
+
+        def erase(number: int, *later: Json) -> None:
+            writes = [{"entity": f"person/{number}", "erase": True}, *later]
+            recorder.transact("committed", 0, writes=writes)
+
+        for number in range(8):
+            write(number, set={"name": f"private-{number}", "status": "held"}, as_of=100)
+            write(number, set={"status": "late", "note": "loses"}, as_of=50)
+            first = write(number, set={"note": None}, as_of=200)
+        succeed(site, "backup", "--to", str(folder / "backup-before"))
+        erase(0)
+        erase(1, {"entity": "person/1", "set": {"name": None}, "set_as_of": 300})
+        erase(2)
+        write(2, set={"name": "second-2"})
+        time.sleep(PAUSE)
+        succeed(site, "purge", "--through", "now")
+        recorder.survey["imported"] = site.head()
+        erase(3)
+        erase(4, {"entity": "person/4", "set": {"name": None}, "set_as_of": 300})
+        write(5, set={"status": "zurück"}, as_of_time="2026-01-01T00:00:00Z")
+        time.sleep(PAUSE)
+        recorder.round(0)
+        people = [f"person/{it}" for it in range(8)]
+        recorder.questions += [
+            {"verb": "read", "body": {"entities": people, "at": first}},
+            {"verb": "scan", "body": {"prefix": "person/", "marks": True, "latest": True}},
+        ]
+        recorder.take_survey()
+        succeed(site, "backup", "--to", str(folder / "backup-after"))
+        (folder / "erased.jsonl").write_text(site.until("erasure", "list"))
+        site.stop(signal.SIGTERM)
+        recorder.pack("erased")
+
+
 if __name__ == "__main__":
-    scenarios = {"changed": record_changed, "moving": record_moving}
+    scenarios = {"changed": record_changed, "moving": record_moving, "erased": record_erased}
     for scenario in sys.argv[2:] or scenarios:
         with tempfile.TemporaryDirectory() as temporary:
             scenarios[scenario](Path(sys.argv[1]).absolute(), Path(temporary))

@@ -34,7 +34,7 @@ ATTRIBUTES = {
     "text": ["description"],
     "transactional": ["slot", "holder"],
 }
-EDITION = 2
+EDITION = 3
 """The newest edition of the recorded release. With an older one, `init --found` would log an
 upgrade, and with it the nodes' ports, which a test must be free to replace."""
 ROUNDS = 4
@@ -88,7 +88,8 @@ class Link:
         while listener.fileno() >= 0:
             with suppress(OSError):
                 near, _ = listener.accept()
-                far = socket.create_connection(("127.0.0.1", int(target.split(":")[1])))
+                host, port = target.split(":")
+                far = socket.create_connection((host, int(port)))
                 for ends in [(near, far), (far, near)]:
                     threading.Thread(target=self.pump, args=ends, daemon=True).start()
 

@@ -210,10 +210,10 @@ class Comparison:
         self.site.start()
         self.check_everything()
         # `node.stamp` is the disk's identity. Raising the others makes earlier releases refuse the
-        # folder. Those of edition 2 stay, so that 0.3.0 can return until the upgrade is finished.
+        # folder. From edition 2 on they stay, so that a release can return before `upgrade finish`.
         for path, old in self.stamps.items():
             if "bucket" not in path.parts:
-                stays = path.name == "node.stamp" or old[0] == FOLDER_VERSION_OF_EDITION_2
+                stays = path.name == "node.stamp" or old[0] >= FOLDER_VERSION_OF_EDITION_2
                 assert (path.read_bytes() == old) == stays, path
         if not self.late:
             self.check_digests()
