@@ -141,12 +141,13 @@ impl Placement {
     }
 
     /// Queues moves to these nodes from the busiest of their regions, while each leaves its target
-    /// less busy than its source was. Hubs and gateways stay.
+    /// less busy than its source was. Hubs and gateways stay, and so do the roles of a silent node,
+    /// which are left to its repair.
     pub fn fill(&mut self, nodes: &[usize]) {
         let mut unfilled = nodes.to_vec();
         while let Some(&node) = unfilled.iter().min_by_key(|node| self.load(**node, 0)) {
             let mut donors = Vec::from_iter(self.cluster.nodes_in(self.cluster.region_of(node)));
-            donors.retain(|donor| !nodes.contains(donor));
+            donors.retain(|donor| !nodes.contains(donor) && !self.absent.contains(donor));
             donors.sort_by_cached_key(|donor| Reverse(self.load(*donor, 0)));
             let give = |donor: usize, roles: Vec<Peer>| {
                 let mut plan = self.clone();
@@ -183,12 +184,13 @@ impl Placement {
 
     /// Queues a move for each store that is fed from another node, to a node with a replica of its
     /// stripe. No node is made much busier than the busiest of its region was. A store stays if its
-    /// node runs no stripe, since that node is there for its stores.
+    /// node runs no stripe, since that node is there for its stores, or if its node is silent.
     pub fn gather(&mut self) {
         for region in self.cluster.regions() {
             let mut workers = Vec::from_iter(self.cluster.nodes_in(region));
             workers.retain(|node| self.runs_a_stripe(*node));
             let busiest = workers.iter().map(|node| self.load(*node, 0)).max().unwrap_or(0);
+            workers.retain(|node| !self.absent.contains(node));
             // Each move makes room for another, so this goes round until it has queued none.
             let mut queued = None;
             while queued.replace(self.changes.len()) != Some(self.changes.len()) {

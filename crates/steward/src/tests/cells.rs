@@ -73,3 +73,16 @@ fn gathering_brings_every_store_to_its_stripe_and_then_moves_nothing() {
     plan.gather();
     assert_eq!(plan.changes.len(), 15);
 }
+
+#[test]
+fn gathering_and_filling_take_no_role_from_a_node_that_is_silent() {
+    for silent in FIRST_WORKER..FIRST_SPARE {
+        let [mut gathered, mut filled] = [1, 0].map(|it| Placement::new(&cells(it), [silent], []));
+        gathered.gather();
+        filled.fill(&[FIRST_SPARE, FIRST_SPARE + 1]);
+        for moves in [gathered.cluster.moves(), filled.cluster.moves()] {
+            assert!(!moves.is_empty());
+            assert!(moves.iter().all(|it| it.from != silent && !it.is_repair), "{moves:?}");
+        }
+    }
+}
