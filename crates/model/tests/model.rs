@@ -301,6 +301,23 @@ fn a_search_with_the_operators_of_a_search_engine_is_invalid() {
         "MRLU123*",
         "冷凍 -魚",
         "\"frozen fish\"",
+        "fish|timber",
+        "fish |timber",
+        "fro?en",
+        "\"frozen fish\",",
+        "peas;\"frozen fish\".",
+        "\"frozen, fish\"",
+        "frozen –fish",
+        "frozen −fish",
+        "frozen －fish",
+        "frozen,-fish",
+        "fish,OR,timber",
+        "„frozen fish“",
+        "«frozen fish»",
+        "»frozen fish«",
+        "« frozen fish »",
+        "\" frozen fish \"",
+        "「冷凍 魚」",
     ];
     for text in operators {
         assert_eq!(check(text), Err(Code::Invalid), "{text}");
@@ -315,6 +332,11 @@ fn a_search_with_the_operators_of_a_search_engine_is_invalid() {
         "20\" by 40\" pipes",
         "\"Aurora\" hull 20\"",
         "fragile! * handle",
+        "frozen – fish, at −18°C",
+        "Köln–Bergen",
+        "fragile? handle",
+        "«Aurora» hull",
+        "20\", 40\" pipes",
     ];
     for text in prose {
         assert_eq!(check(text), Ok(()), "{text}");
