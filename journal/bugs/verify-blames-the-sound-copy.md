@@ -13,7 +13,7 @@ A digest that most copies do not share [is hashed](swapped-shard-folders.md), so
 Nothing is hashed unless two shards of one kind have copies that differ. With only one, nothing can cancel.
 
 ## What is left
-If two such shards each have a tie, `verify` fails rightly, and may name a sound copy beside the bad ones.
+If two such shards each have a tie, `verify` fails rightly, and may name a sound copy beside the bad ones. [That was fixed later](verify-blames-a-sound-copy.md).
 
 ## Test
 [`reading.rs`](../../crates/roles/src/gateway/stores/digests.rs): `of_two_copies_that_differ_the_sound_one_keeps_its_sum`.

@@ -143,6 +143,12 @@ impl WatchCursor {
                 *at = At::Exactly(*position);
                 if let Some((key, state)) = entities.last() {
                     let last = state.cell_refs().last().filter(|_| *partial);
+                    if *partial && last.is_none() {
+                        return Err(Error::invalid(format!(
+                            "the gateway gave a part of {key:?} that has no attribute, so the \
+                             snapshot cannot go on; upgrade the cluster"
+                        )));
+                    }
                     (*after, *after_attribute) = (Some(key.clone()), last.map(|it| it.0.into()));
                 }
                 Ok(Duration::ZERO)

@@ -12,7 +12,7 @@ use serde::{Deserialize, Serialize};
 use sha2::{Digest, Sha256};
 
 use crate::api::Error;
-use crate::query::{Cell, EntityState, KeyFilter};
+use crate::query::{CellRef, EntityState, KeyFilter};
 use crate::{
     Changes, Date, Edit, Key, Position, Transaction, Value, ValueRef, Write, WriteIntent,
     WriteTarget, limits,
@@ -134,11 +134,10 @@ impl Write {
     }
 }
 
-impl EntityState {
-    /// Its cells as callers are shown them, which is without the marker.
-    pub fn shown_cells(&self) -> impl Iterator<Item = &Cell> {
-        self.cells.iter().filter(|cell| cell.value.is_some() || cell.attribute != MARKER)
-    }
+/// Whether a stored cell is the marker. Stores keep it, and leave it out of their answers.
+#[inline]
+pub fn is_marker((name, _, value, _): CellRef<'_>) -> bool {
+    value.is_none() && name == MARKER
 }
 
 impl WriteIntent {

@@ -1,6 +1,6 @@
 //! The hashes that a [`Digest`](meridian_model::query::Digest) sums, with wrapping addition.
 
-use meridian_model::{Mark, Position, ValueRef, Write};
+use meridian_model::{Buckets, Mark, Position, ValueRef, Write};
 use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
 
 use crate::Term;
@@ -20,6 +20,12 @@ pub fn marked_value(entity: &str, attribute: &str, value: Option<ValueRef<'_>>, 
 pub fn cell(entity: &str, attribute: &str, value: ValueRef<'_>, version: Position) -> u64 {
     let seed = xxh3_64_with_seed(entity.as_bytes(), version.0);
     of_value(xxh3_64_with_seed(attribute.as_bytes(), seed), Some(value))
+}
+
+/// Zero, unless the entity belongs to another shard. A store adds it to a sum for each of its entities,
+/// so that errors cannot cancel when the sums of two shards that hold each other's data are added.
+pub fn stray(buckets: Buckets, entity: &str) -> u64 {
+    if buckets.holds(entity) { 0 } else { xxh3_64(entity.as_bytes()) }
 }
 
 /// For `tombstones`: the removal of one attribute, or with `None` of the whole entity.

@@ -5,3 +5,4 @@ mod contract;
 mod index;
 mod kv;
 mod replica;
+mod strays;

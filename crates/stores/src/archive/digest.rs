@@ -27,7 +27,7 @@ type AttributeBound = (Key, u64);
 pub(super) fn digest(
     snapshot: &ArchiveSnapshot<'_>,
     floors: DigestFloors,
-    &StoreSpec { tuning, purged_through, .. }: &StoreSpec,
+    &StoreSpec { tuning, purged_through, buckets, .. }: &StoreSpec,
 ) -> AnswerResult {
     // Only outside readers use the Parquet footers, so nothing else would notice corruption in one.
     for file in snapshot.catalog.files() {
@@ -46,7 +46,8 @@ pub(super) fn digest(
             snapshot.meter.report_progress(rows, all_rows)?;
         }
         range.replay_unsaved(snapshot)?;
-        for sums in range.sums.values() {
+        for (entity, sums) in &range.sums {
+            state = state.wrapping_add(digest::stray(buckets, entity));
             for cell in sums.cells.values() {
                 match cell {
                     CellHash::Present(hash) => state = state.wrapping_add(*hash),

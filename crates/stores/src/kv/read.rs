@@ -205,6 +205,7 @@ impl Kv {
         let mut sums = DigestBuilder::new(searchable, floors, forgotten)?;
         let rows = self.engine.approximate_rows();
         let mut add = |entity: &Key, merge: &mut RowMerger| {
+            sums.add_if_stray(self.buckets, entity);
             sums.add_removal(entity, merge.removed_at);
             let add_cell = |cell: CellRef<'_>| {
                 sums.add(entity, cell);

@@ -174,7 +174,9 @@ impl EventStream {
             view.meter.report_progress(read, all)?;
             let _ = self.walk(view, Buckets::ALL, done, view.at, |block, seen| {
                 for record in block.select(|_| true, seen, view.at) {
-                    sum = sum.wrapping_add(digest::write(record.position, &record.write()?));
+                    let write = record.write()?;
+                    sum = sum.wrapping_add(digest::write(record.position, &write));
+                    sum = sum.wrapping_add(digest::stray(self.buckets, &write.entity));
                 }
                 done = block.last().filter(|last| *last > seen).unwrap_or(view.at);
                 Ok(ControlFlow::Break(()))

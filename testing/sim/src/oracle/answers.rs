@@ -218,7 +218,7 @@ impl Oracle {
             true => [false, is_erased].map(remembered),
             false => [first.clone(), None],
         };
-        let is_logged = logged.contains(&Some(told.clone()));
+        let is_logged = logged.iter().flatten().any(|it| as_shown(it.clone()) == *told);
         assert!(is_logged, "the answer to {op:?} is not in the log: {told:?}, not {logged:?}");
     }
 
@@ -508,4 +508,12 @@ fn may_be_too_old(open: &OpenCall) -> bool {
         Call::Events { after, .. } => after.is_some(),
         _ => false,
     }
+}
+
+/// No caller reads the marker by name, so none is told of a conflict on it.
+fn as_shown(mut outcome: Outcome) -> Outcome {
+    if let Outcome::Rejected { conflicts, .. } = &mut outcome {
+        conflicts.retain(|it| it.attribute.as_deref() != Some("_meridian/erased"));
+    }
+    outcome
 }

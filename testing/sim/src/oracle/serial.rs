@@ -64,7 +64,7 @@ impl PriorState<'_> {
     }
 
     fn conflicts(&self, read: &Read) -> Vec<Conflict> {
-        let now = self.state.entity(&read.entity, &read.attributes, self.at);
+        let now = self.state.stored_entity(&read.entity, &read.attributes, self.at);
         // What has version 0 was written by an import.
         let import = Position(1);
         let mut last_writes: Vec<_> = (now.cells.iter())

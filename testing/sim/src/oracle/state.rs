@@ -82,7 +82,19 @@ impl OracleState {
         self.history(key, at).iter().cloned().map(change).collect()
     }
 
+    /// As a caller is shown it.
     pub(super) fn entity(&self, key: &str, selection: &Selection, at: Position) -> EntityState {
+        let mut entity = self.stored_entity(key, selection, at);
+        entity.cells.retain(|cell| cell.attribute != "_meridian/erased");
+        entity
+    }
+
+    pub(super) fn stored_entity(
+        &self,
+        key: &str,
+        selection: &Selection,
+        at: Position,
+    ) -> EntityState {
         let mut last_writes = BTreeMap::new();
         let mut removed_at = None;
         for (position, write) in self.history(key, at) {
