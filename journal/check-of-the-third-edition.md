@@ -14,7 +14,7 @@ One region then answered those times, and missed acked writes, while the other t
 **Cause.** Release 0.3.0 stores its doubtful spans only in a hub's checkpoint, which it writes every 10 to 60 s. It finds later ones again in the folds that it replays. This build read the checkpoint, and ignored those folds.
 
 **Fix.** A fold that has no mark, and whose time is over 5 s ahead of its date, can only be from 0.3.0. A hub now refuses the times between the two. That also covers a leader of 0.3.0 in the middle of an upgrade.
-The test is `times_are_refused_from_when_an_unmarked_fold_began_to_stand_still`, in `crates/log/tests/former_doubts.rs`.
+The test is `times_are_refused_from_the_leap_that_an_unmarked_fold_takes_back`, in `crates/log/tests/doubtful_times.rs`.
 
 **What is left.** The folds show when times stood still. Only the deleted guess reached back to the 4 s in which the clocks were ahead, so a hub with no checkpoint of those answers them by the date that the quorum agreed on.
 This release does the same with [any such date](dated-by-a-quorum.md#what-it-gives-up). Bringing the guess back would cost 411 lines for one minute of one upgrade, so the changelog asks for a wait instead. After the checkpoints, all three regions and a restored backup refused exactly what 0.3.0 had.

@@ -60,6 +60,8 @@ A span that no checkpoint had yet is [found again in its folds](check-of-the-thi
 That keeps about 60 lines, and the message that carries them, which a hub of 0.3.0 sends in any case. Keeping only the end of the last span was turned down: it needs the same path, and would refuse all the right times before it.
 
 ## What it gives up
+*[A later rule](dates-that-are-put-right.md) refuses these times again.*
+
 0.3.0 refused some times after most clocks had been ahead. Now only the entries that were merged while times stood still are refused. The times during the error are answered by the dates that the quorum agreed on.
 
 An archive's marks are copied by position. A backup or a seeding that stopped between an undated entry and the next dated fold never gets the mark of that fold, if it took no position. That copy refuses times until the next entry.

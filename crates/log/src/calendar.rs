@@ -10,7 +10,7 @@
 
 use std::time::Duration;
 
-use meridian_model::{Date, Instant, Peer};
+use meridian_model::{Date, Instant, Peer, Region};
 use meridian_protocol::records::FoldDates;
 use meridian_protocol::timing::{CLOCK_TOLERANCE, HEARTBEAT};
 use meridian_replication::VoterSet;
@@ -91,6 +91,15 @@ impl Calendar {
         self.reached_lately(now, OLDEST_DATE).or_else(|| self.reached_by_quorum(last_date))
     }
 
+    /// The latest date that most hubs of this one's region have reached, as far as it has heard.
+    pub fn reached_in(&self, region: Region) -> Date {
+        let peers = self.heard.iter().filter(|(hub, _)| hub.region() == region);
+        let dates = peers.map(|(_, heard)| heard.map_or(Date::ZERO, |it| it.date));
+        let mut dates = Vec::from_iter(dates.chain([self.own()]));
+        dates.sort();
+        dates[(dates.len() - 1) / 2]
+    }
+
     /// How far this hub's date is, at the least, from those of any quorum that it hears.
     pub fn skew(&self, now: Instant) -> Option<Duration> {
         let distances = self.members().filter_map(|member| self.distance(now, member, self.own()));
@@ -137,7 +146,7 @@ impl Calendar {
 }
 
 /// The dates of the fold after one that had `last`, when a quorum agrees on `agreed` or on nothing.
-pub(crate) fn next_dates(last: FoldDates, agreed: Option<Date>) -> FoldDates {
+pub(crate) fn next_dates(last: FoldDates, agreed: Option<Date>, flags: bool) -> FoldDates {
     // The last leader's clock may have been a little ahead of this one's.
     let is_dated = |date: &Date| match last.merged.is_undated() {
         true => *date > last.merged,
@@ -149,15 +158,15 @@ pub(crate) fn next_dates(last: FoldDates, agreed: Option<Date>) -> FoldDates {
             FoldDates { proposed: date, merged: date, ..last }
         }
         None => {
-            let proposed = agreed.map_or(last.proposed, |date| date.min(last.proposed));
-            FoldDates { proposed, merged: last.merged.next_undated(), ..last }
+            let earliest = agreed.map_or(last.agreed(), |date| date.min(last.agreed()));
+            FoldDates { merged: last.merged.next_undated(), ..last }.undated_since(earliest, flags)
         }
     }
 }
 
 #[cfg(test)]
 mod tests {
-    use meridian_model::{Lane, Region};
+    use meridian_model::Lane;
 
     use super::*;
 
@@ -206,6 +215,16 @@ mod tests {
             assert_eq!(
                 (calendar.agreed(START), calendar.reached(START)),
                 (None, RIGHT.map(seconds))
+            );
+        }
+    }
+
+    #[test]
+    fn a_regions_own_date_is_one_that_two_of_its_hubs_have_reached() {
+        for own in [[AHEAD, RIGHT, RIGHT], [BEHIND, RIGHT, RIGHT], [AHEAD, RIGHT, None]] {
+            assert_eq!(
+                Some(calendar(&[own, [AHEAD; 3]]).reached_in(Region(0))),
+                RIGHT.map(seconds)
             );
         }
     }
@@ -275,7 +294,7 @@ mod tests {
             (Some(1_000_000), 5_299_999),
             (Some(2_000_000), 5_299_999),
         ] {
-            dates = next_dates(dates, agreed.map(Date::from_micros));
+            dates = next_dates(dates, agreed.map(Date::from_micros), false);
             assert_eq!(dates.merged, Date::from_micros(time), "after {agreed:?}");
         }
         assert_eq!(dates.standing_since(), Some(seconds(1)));

@@ -3,7 +3,7 @@
 use meridian_model::{Format, FormatRegistry};
 use meridian_protocol::records::Fold;
 
-use crate::former_doubts::DoubtfulTimes;
+use crate::DoubtfulTimes;
 use crate::sequencer::SealedTotals;
 use crate::stripe::StripeState;
 

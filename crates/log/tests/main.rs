@@ -1,7 +1,7 @@
 //! This crate's tests are linked as one program. List each new file or folder here.
 
 mod backlog;
-mod former_doubts;
+mod doubtful_times;
 mod merge_lag;
 mod pace;
 mod sequencer;

@@ -14,6 +14,10 @@ pub struct DateSpan {
 }
 
 impl DateSpan {
+    pub fn length(self) -> std::time::Duration {
+        self.before - self.after
+    }
+
     pub fn contains(self, date: Date) -> bool {
         self.after < date && date < self.before
     }
@@ -23,7 +27,7 @@ pub type DateSpans = BTreeSet<DateSpan>;
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Caveats {
-    /// These name no position for certain, since release 0.3.0 may have misdated their entries.
+    /// These name no position for certain, since a wrong date may have misdated their entries.
     pub doubtful_times: DateSpans,
     /// The entry of each restore in its history. The position just before one was skipped.
     pub restores: BTreeSet<Position>,

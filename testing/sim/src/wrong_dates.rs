@@ -5,7 +5,9 @@ use std::time::Duration;
 
 use meridian_model::api::{Ack, At, Call, CallRequest, Reply};
 use meridian_model::cluster::ClusterFile;
-use meridian_model::{Cluster, ClusterId, Date, Edition, Peer, Position, Region, Selection};
+use meridian_model::{
+    Cluster, ClusterId, Date, DateSpan, Edition, Lane, Peer, Position, Region, Selection,
+};
 use meridian_protocol::Message;
 use meridian_protocol::disk::TapeId;
 use meridian_protocol::planted::{Bug, plant};
@@ -317,6 +319,60 @@ fn a_cut_off_region_answers_at_a_time_after_each_of_its_roles_has_restarted() {
         }
         assert_eq!(position_at(sim, west, time).await, Some(position));
         far.iter().for_each(|peer| sim.world().restart(*peer));
+    };
+    crate::measure(0, three_regions(), story).unwrap();
+}
+
+/// Every date is ahead by `lead` for `span`, and a write is made in each second until times move again.
+/// Returns a moment before that with its position, and a moment just after each of those writes.
+async fn leap_and_return(sim: &Sim, lead: Duration, span: u32) -> ((Position, Date), Vec<Date>) {
+    sim.world().await_within("the date to catch up", Duration::from_secs(200));
+    let (before, mut misdated) = (write_and_wait(sim, 0).await, Vec::new());
+    for (first, seconds) in [(FIRST_DATE + lead, span), (FIRST_DATE, lead.as_secs() as u32 - 1)] {
+        for _ in 0..seconds {
+            set_dates(sim, &[EAST], first).await;
+            write(sim, EAST, misdated.len() as i64 + 1).await;
+            misdated.push(today(sim));
+        }
+    }
+    (before, misdated)
+}
+
+#[test]
+fn a_date_that_leaps_and_returns_leaves_its_times_refused_through_restarts() {
+    for (nodes, lead, span) in [(1, 8, 4), (1, 20, 35), (1, 3, 10), (3, 8, 4)] {
+        let story = async move |sim: &Sim| {
+            let ((position, before), misdated) =
+                leap_and_return(sim, Duration::from_secs(lead), span).await;
+            for serial in [-1, -2, -3] {
+                for time in &misdated {
+                    assert_eq!(position_at(sim, EAST, *time).await, None, "{time} is misdated");
+                }
+                assert_eq!(position_at(sim, EAST, before).await, Some(position));
+                sim.sleep(15 * HEARD).await;
+                let (position, after) = write_and_wait(sim, serial).await;
+                assert_eq!(position_at(sim, EAST, after).await, Some(position));
+                restart_all(sim).await;
+            }
+        };
+        crate::measure(0, one_region(nodes, Edition::NEWEST), story).unwrap();
+    }
+}
+
+#[test]
+fn a_time_that_one_hub_doubts_is_soon_refused_in_every_region() {
+    let story = async |sim: &Sim| {
+        sim.world().await_within("the hubs' checkpoints", Duration::from_secs(120));
+        let (position, time) = write_and_wait(sim, 1).await;
+        assert_eq!(position_at(sim, Region(2), time).await, Some(position));
+        // As if it had run another release, which found this span.
+        let [first, second] = [0, 1].map(|lane| Peer::Hub { region: EAST, lane: Lane(lane) });
+        let span = DateSpan { after: Date::ZERO, before: time + HEARD };
+        sim.world().deliver_late(second, first, Message::DoubtfulTimes(vec![span]));
+        sim.sleep(30 * HEARD).await;
+        for region in sim.plan.cluster.regions() {
+            assert_eq!(position_at(sim, region, time).await, None);
+        }
     };
     crate::measure(0, three_regions(), story).unwrap();
 }

@@ -58,6 +58,7 @@ impl Gateway {
                 self.on_progress(now, lane, *progress);
             }
             Message::Progress(progress) => self.on_progress(now, lane, progress),
+            Message::RegionDate(date) => region.set_hubs_date(now, date),
             Message::SlowMachines(report) => self.slow.machines.hear(now, lane, report),
             Message::HotFields(fields) => log.on_hot_fields(now, fields),
             Message::Pauses(pauses) => self.on_pauses(now, pauses),
@@ -164,7 +165,7 @@ impl Gateway {
             log.on_decided(now, None);
         }
         for (id, verdict) in verdicts {
-            self.on_reply(now, id, verdict.map(Logged::Certified));
+            self.on_reply(now, id, verdict.map(|it| Logged::Certified(it.without_markers())));
         }
     }
 

@@ -70,6 +70,7 @@ impl Hub {
         };
         self.logs.sequencer.checkpoint(&mut self.disk);
         self.merger.checkpoint(&mut self.disk);
+        self.announce_doubtful_times(effects);
         let Some(horizon) = horizon else { return };
         let base = FoldNumber::from(self.certifier.verdict_batches().base());
         let passed_on = if Bug::TrimUnpublished.is_planted() { horizon } else { self.passed_on() };

@@ -92,7 +92,7 @@ impl GatewaySubscriptions {
 
     pub(super) fn follow_dates(&mut self, merger: &Merger) {
         self.dates_known_through = merger.group.committed().head().into();
-        self.doubtful_times = merger.doubtful_times.iter().copied().collect();
+        self.doubtful_times = merger.doubtful_times.spans().collect();
         let standing_since = merger.last_committed().dates.0.and_then(FoldDates::standing_since);
         self.last_trusted_date = standing_since.map(Date::previous_undated);
     }

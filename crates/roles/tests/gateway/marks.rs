@@ -67,10 +67,11 @@ fn no_mark_or_erasure_is_logged_until_edition_3_is_written() {
 }
 
 #[test]
-fn a_time_is_refused_only_if_it_is_far_ahead_of_both_the_log_and_the_gateway() {
-    // The log's date stands still in a region that is cut off, and a gateway's clock may be wrong.
-    for (log_date, own_date) in [(60, 60), (1, 60), (60, 1)] {
-        let mut gateway = open(cluster(1, 1, 1), minute(log_date), minute(own_date));
+fn a_time_is_refused_only_if_it_is_far_ahead_of_both_the_log_and_the_regions_hubs() {
+    // The log's date stands still in a region that is cut off, and the hubs' clocks may be slow.
+    for (log_date, hubs_date) in [(60, 60), (1, 60), (60, 1)] {
+        let mut gateway = open(cluster(1, 1, 1), minute(log_date), minute(1));
+        gateway.hear(HUB, Message::RegionDate(minute(hubs_date)));
         [70, 71].into_iter().for_each(|time| gateway.call(scan_at(time).into_call(Ack::Regional)));
         gateway.tick();
         assert_eq!(gateway.ended(), [(2, Some(Code::Invalid))]);
@@ -160,4 +161,33 @@ fn a_watch_asks_for_fewer_values_if_they_are_too_large_and_asks_the_archive_if_t
     let winner =
         |version| ("status", Position(version), Some(ValueRef::String("scan 2")), Mark::new(7));
     assert_eq!(Vec::from_iter(cells), [winner(2), winner(3)]);
+}
+
+#[test]
+fn one_gateways_fast_clock_admits_no_time_that_is_far_ahead_of_the_log() {
+    let mut gateway = open(cluster(1, 1, 1), minute(1), minute(60));
+    gateway.call(scan_at(60).into_call(Ack::Regional));
+    gateway.tick();
+    assert_eq!(gateway.ended(), [(1, Some(Code::Invalid))]);
+}
+
+#[test]
+fn a_rejection_names_an_erased_entitys_removal_and_not_its_marker() {
+    let conflict = |entity: &str, attribute: Option<&str>| Conflict {
+        entity: entity.into(),
+        attribute: attribute.map(Name::from),
+        overtaken_at: Position(7),
+        value: None,
+    };
+    // The read of `b` named the marker, so that is all that its rejection can name.
+    let (removal, named) = (conflict("a", None), conflict("b", Some(erasure::MARKER)));
+    let found = vec![removal.clone(), conflict("a", Some(erasure::MARKER)), named.clone()];
+    let mut gateway = open(cluster(1, 1, 1), minute(1), minute(1));
+    gateway.call(transact(set(1)));
+    let mut verdicts = commit(gateway.tick().proposals.into_iter(), Position(8));
+    verdicts[0].1 = Ok(Outcome::rejected(Position(8), found));
+    gateway.hear_hub(CertifierProgress { verdicts, ..progress(8, 8) }, metadata(Some(1)));
+    gateway.tick();
+    let shown = Outcome::rejected(Position(8), vec![removal, named]);
+    assert_eq!(gateway.result().unwrap().unwrap().reply, Reply::Transact(shown));
 }

@@ -48,11 +48,11 @@ fn require_not_ahead(
     region: &HomeRegion,
 ) -> Result<(), Error> {
     match region.latest_date(now) {
-        None => Err(unavailable("this gateway does not know the date yet")),
-        Some(date) if time > date + AsOf::MOST_AHEAD => Err(Error::invalid(format!(
+        Some(date) if time <= date + AsOf::MOST_AHEAD => Ok(()),
+        Some(date) if region.knows_the_date(now) => Err(Error::invalid(format!(
             "the `{field}` time {time} is over ten minutes ahead of the cluster's, {date}; check the \
              clock that it came from"
         ))),
-        Some(_) => Ok(()),
+        _ => Err(unavailable("this gateway does not know the date yet")),
     }
 }

@@ -55,6 +55,7 @@ impl HomeRegion {
     /// asked is purged no further than the one that now serves.
     pub(crate) fn may_be_redacted(&self, reply: &Reply) -> bool {
         let (Reply::Read { position, .. }
+        | Reply::PendingRead { position, .. }
         | Reply::Scan { position, .. }
         | Reply::History { position, .. }) = *reply
         else {

@@ -45,8 +45,8 @@ pub(crate) struct HomeRegion {
     confirmed_through: LogTime,
     /// When the last message came, from anyone.
     heard: Instant,
-    /// The last reading of this machine's wall clock, and when that was.
-    own_date: Option<(Date, Instant)>,
+    /// The last [date of the region's hubs](meridian_protocol::Message::RegionDate), and when that came.
+    hubs_date: Option<(Date, Instant)>,
     waitlist: Waitlist,
     /// As they were when calls were last woken.
     foundations: Foundations,
@@ -76,7 +76,7 @@ impl HomeRegion {
         Self {
             cluster,
             home,
-            own_date: None,
+            hubs_date: None,
             foundations: view.foundations(),
             view,
             sealed: SealedBlocks::default(),
@@ -111,14 +111,23 @@ impl HomeRegion {
         self.view.require_open()
     }
 
-    pub(crate) fn set_own_date(&mut self, now: Instant, date: Date) {
-        self.own_date = Some((date, now));
+    pub(crate) fn set_hubs_date(&mut self, now: Instant, date: Date) {
+        self.hubs_date = Some((date, now));
     }
 
-    /// The later of the log's date and this machine's. The first stands still while the region is cut
-    /// off, and the second may be wrong.
+    /// The log's date, or that of the region's hubs while the log's stands still. This machine's own
+    /// clock has no say, since nothing vouches for it.
     pub(crate) fn latest_date(&self, now: Instant) -> Option<Date> {
-        self.own_date.map(|(date, read_at)| date + (now - read_at)).max(self.view.date())
+        self.view.running_date(now).max(self.fresh_hubs_date(now))
+    }
+
+    /// Whether [`Self::latest_date`] is the present one, and not only a date that has passed.
+    pub(crate) fn knows_the_date(&self, now: Instant) -> bool {
+        self.view.health == RegionHealth::Open || self.fresh_hubs_date(now).is_some()
+    }
+
+    fn fresh_hubs_date(&self, now: Instant) -> Option<Date> {
+        self.hubs_date.filter(|(_, heard)| now - *heard < ISOLATED_AFTER).map(|(date, _)| date)
     }
 
     /// Has a call woken when the log next moves, or anything else changes.

@@ -118,9 +118,7 @@ impl HomeRegion {
                 format!("position {position} is in the future; the log ends at {known}"),
             )),
             At::Exactly(position) => Ok(Some(position)),
-            At::Time(date) if is_known => {
-                self.view.require_trusted(date).map(|()| Some(self.view.head()))
-            }
+            At::Time(_) if is_known => Ok(Some(self.view.head())),
             At::Time(date) => {
                 self.require_reachable(now, date, waiter.deadline)?;
                 self.view.require_open()?;

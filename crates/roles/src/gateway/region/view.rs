@@ -174,8 +174,8 @@ impl RegionState {
         self.dates.doubtful_times.iter().chain(former).copied()
     }
 
-    /// Refuses a time at which release 0.3.0 may have given entries wrong ones.
-    pub(super) fn require_trusted(&self, date: Date) -> Result<(), Error> {
+    /// Refuses a time at which a wrong date may have given entries wrong ones.
+    pub(crate) fn require_trusted(&self, date: Date) -> Result<(), Error> {
         let Some(span) = self.doubtful_times().find(|it| it.contains(date)) else {
             return Ok(());
         };

@@ -182,7 +182,14 @@ impl<Q: Question> Read<Q> {
 
     fn on_answers(&mut self, at: Position, answers: Vec<QueryAnswer>, cx: &mut Context) -> Step {
         if let State::FindingPosition(_) = self.state {
-            self.at = At::Exactly(plans::position(&answers)?);
+            // The archive's refusal of an undated span goes first, since it names the positions around it.
+            let position = plans::position(&answers);
+            if let (At::Time(date), false) =
+                (self.at, matches!(answers[..], [QueryAnswer::Undated(_)]))
+            {
+                cx.region.view().require_trusted(date)?;
+            }
+            self.at = At::Exactly(position?);
             self.page.iter().try_for_each(|page| page.require_fit(self.at))?;
             cx.admission.release(&mut cx.call.permit);
             return self.advance(cx);

@@ -1,10 +1,10 @@
-//! What a merger makes of folds that release 0.3.0 dated, and that no checkpoint covers.
+//! What a merger makes of folds whose dates step back, and that no checkpoint covers.
 
 use std::time::Duration;
 
 use meridian_log::{Calendar, ClockQuorum, Merger};
 use meridian_model::codec::{self, Trailing};
-use meridian_model::{Date, Instant, Lane, Peer, Region};
+use meridian_model::{Date, DateSpans, Instant, Lane, Peer, Region};
 use meridian_protocol::SendIntervals;
 use meridian_protocol::disk::TapeId;
 use meridian_protocol::records::{Fold, FoldDates};
@@ -39,18 +39,20 @@ fn doubted_after(folds: &[(Date, Date)]) -> Vec<(Date, Date)> {
         support::sync(&mut merger.group, disk, now);
     }
     assert_eq!(folds.len(), 0);
-    merger.doubtful_times.iter().map(|span| (span.after, span.before)).collect()
+    let spans = DateSpans::from_iter(merger.doubtful_times.spans());
+    spans.iter().map(|span| (span.after, span.before)).collect()
 }
 
 #[test]
-fn times_are_refused_from_when_an_unmarked_fold_began_to_stand_still() {
-    let folds = [(30, 30), (10, 30), (11, 30), (29, 30), (31, 31), (50, 50), (40, 50)];
+fn times_are_refused_from_the_leap_that_an_unmarked_fold_takes_back() {
+    let folds = [(9, 9), (30, 30), (10, 30), (11, 30), (29, 30), (31, 31), (50, 50), (32, 50)];
     let folds = folds.map(|(proposed, merged)| (seconds(proposed), seconds(merged)));
-    assert_eq!(doubted_after(&folds), [(seconds(10), seconds(30)), (seconds(40), seconds(50))]);
+    assert_eq!(doubted_after(&folds), [(seconds(9), seconds(30)), (seconds(31), seconds(50))]);
 }
 
 #[test]
-fn a_marked_fold_and_a_slight_step_back_add_no_span() {
-    let folds = [(seconds(29), seconds(30)), (seconds(10), seconds(30).next_undated())];
-    assert_eq!(doubted_after(&folds), []);
+fn a_marked_fold_adds_no_span_unless_the_date_has_stepped_back() {
+    let (first, undated) = ((seconds(30), seconds(30)), seconds(30).next_undated());
+    assert_eq!(doubted_after(&[first, (seconds(30), undated), (seconds(40), seconds(40))]), []);
+    assert_eq!(doubted_after(&[first, (seconds(10), undated)]), [(Date::ZERO, undated)]);
 }
