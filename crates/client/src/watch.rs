@@ -144,13 +144,14 @@ impl Watch {
 
     async fn fetch(&mut self) -> Result<(), Error> {
         let asked = Instant::now();
-        // Values that have to come from the archive may take longer than a step usually has.
-        let timeout =
-            if self.cursor.is_scanning() || (self.was_refused && self.cursor.options().values) {
-                self.client.timeout
-            } else {
-                jittered(PULL_WAIT, rand::random())
-            };
+        // Pages and values that have to come from the archive may take longer than a step usually has.
+        let timeout = if self.cursor.is_scanning() {
+            self.client.timeout.max(2 * self.last_call)
+        } else if self.was_refused && self.cursor.options().values {
+            self.client.timeout
+        } else {
+            jittered(PULL_WAIT, rand::random())
+        };
         let mut prepared = self.client.prepare(self.cursor.next_call()).with_timeout(timeout);
         // A page that is given up is asked for again, so on a slow link each try must get longer.
         prepared.transfer_time = (2 * self.last_call).clamp(self.client.timeout, LONGEST_TRANSFER);

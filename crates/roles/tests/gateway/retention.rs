@@ -77,7 +77,9 @@ fn a_position_is_gone_once_the_regions_own_copy_says_so() {
 #[test]
 fn a_scan_goes_to_the_archive_once_the_regions_own_copy_has_dropped_its_position() {
     let [.., (scan, page)] = pinned_calls();
-    for (answer, ending) in [(Ok(page), None), (Err(QueryError::InProgress), Some(Code::TooOld))] {
+    for (answer, ending) in
+        [(Ok(page), None), (Err(QueryError::InProgress), Some(Code::Unavailable))]
+    {
         let mut gateway = TestGateway::new(cluster(3, 1, 1));
         let asked = ask_abroad(&mut gateway, scan.clone(), 2_000);
         gateway.answer(&asked, 30, Err(GONE));

@@ -6,9 +6,9 @@ use meridian_model::{Cluster, Edition, Key, Name, Position, StoreKind};
 
 use super::{Leeway, Merged, Question};
 use crate::gateway::calls::Context;
-use crate::gateway::gone;
 use crate::gateway::stores::pages::{PageCursor, Snapshot};
 use crate::gateway::stores::{ShardParts, plans};
+use crate::gateway::unavailable;
 
 pub(crate) struct Scan {
     pub filter: KeyFilter,
@@ -74,10 +74,9 @@ impl Question for Scan {
         Leeway::Never
     }
 
-    /// A watch waits out refusals, and a long archive might never answer in time.
+    /// The position is still kept, so this is a refusal, and a longer timeout may get the page.
     fn late(&self) -> Option<Error> {
-        let mut error = self.kept.map(|(oldest, newest)| gone(oldest, newest))?;
-        error.message += ", and the archive did not give a page within the timeout";
-        Some(error)
+        let why = "only the archive has this position, and it gave no page within the timeout";
+        self.kept.map(|_| unavailable(why))
     }
 }
