@@ -6,9 +6,9 @@
 use std::time::{Duration, Instant};
 
 use meridian_api::json::{parse_value, value};
-use meridian_client::model::api::{Ack, At, Reply, WriteResult};
+use meridian_client::model::api::{Ack, At, Code, Reply, WriteResult};
 use meridian_client::model::query::{EntityState, KeyFilter, Search};
-use meridian_client::model::{AsOf, Field, Key, Selection, Value};
+use meridian_client::model::{AsOf, Credentials, Field, Key, Selection, Value};
 use meridian_client::{
     Attempt, Client, Config, Error, Event, PlainUpdate, PreparedRequest, Start, erase, remove,
     update, update_from, when,
@@ -19,7 +19,11 @@ use serde_json::{Value as Json, json};
 async fn main() {
     let mut regions = std::env::args().skip(1);
     let home = Config::new(regions.next().expect("name a gateway").split(','));
-    let client = Client::new(regions.fold(home, |config, it| config.or_region(it.split(','))));
+    let config = regions.fold(home, |config, it| config.or_region(it.split(',')));
+    let client = Client::new(match std::env::var("MERIDIAN_TOKEN") {
+        Ok(token) => config.credentials(&credentials(&token)),
+        Err(_) => config,
+    });
     let mut unknown: Option<PreparedRequest> = None;
     let next_line = || tokio::task::spawn_blocking(|| std::io::stdin().lines().next());
     while let Ok(Some(Ok(line))) = next_line().await {
@@ -46,6 +50,11 @@ async fn main() {
     }
 }
 
+fn credentials(token: &str) -> Credentials {
+    let roots = std::fs::read_to_string(std::env::var("MERIDIAN_CA").expect("name the authority"));
+    Credentials { roots: roots.expect("a file").into(), token: token.parse().expect("a token") }
+}
+
 async fn run(
     client: Client,
     order: Json,
@@ -59,7 +68,15 @@ async fn run(
     let limit = order["limit"].as_u64().unwrap_or_default() as u32;
     Ok(match text(&order["do"]) {
         "write" => json!(client.write(plain(&order)).await?),
-        "write_many" => positions(&client.write_many(many(&order), Ack::Global).await?),
+        "write_many" => positions(&client.write_many(many(&order), ack(&order)).await?),
+        "token" => {
+            client.set_credentials(&credentials(text(&order["token"])));
+            Json::Null
+        }
+        "forget" => {
+            client.forget_bookmark();
+            Json::Null
+        }
         "new_id" => {
             let sequence = order["sequence"].as_u64().expect("a sequence");
             json!(client.new_id(text(&order["name"]), sequence).await?.to_string())
@@ -105,7 +122,7 @@ async fn run(
 fn prepare(client: &Client, order: &Json) -> Result<PreparedRequest, Error> {
     match text(&order["do"]) {
         "write" => client.prepare_write(plain(order), Ack::Global),
-        "write_many" => client.prepare_write_many(many(order), Ack::Global),
+        "write_many" => client.prepare_write_many(many(order), ack(order)),
         "add" => {
             let add = update(text(&order["entity"])).add(text(&order["attribute"]), 1);
             Ok(client.prepare_write_if([], [add]))
@@ -117,7 +134,13 @@ fn prepare(client: &Client, order: &Json) -> Result<PreparedRequest, Error> {
 async fn settle(client: &Client, prepared: &mut PreparedRequest) -> Result<Json, Error> {
     Ok(match client.send(prepared).await?.reply {
         Reply::Write { position } => json!(position),
-        Reply::Writes(results) => positions(&results),
+        Reply::Writes(results) => {
+            let mut errors = results.iter().filter_map(|it| it.as_ref().err());
+            match errors.find(|it| it.code == Code::Unknown) {
+                Some(unknown) => return Err(unknown.clone().into()),
+                None => positions(&results),
+            }
+        }
         Reply::Transact(outcome) if outcome.is_committed() => json!(outcome.position()),
         Reply::Transact(last) => return Err(Error::Contended { attempts: 1, last }),
         other => panic!("no scenario settles on {other:?}"),
@@ -125,7 +148,13 @@ async fn settle(client: &Client, prepared: &mut PreparedRequest) -> Result<Json,
 }
 
 fn positions(results: &[WriteResult]) -> Json {
-    json!(Vec::from_iter(results.iter().map(|it| it.as_ref().ok())))
+    json!(Vec::from_iter(
+        results.iter().map(|it| it.as_ref().ok().map(|at| at.unwrap_or_default()))
+    ))
+}
+
+fn ack(order: &Json) -> Ack {
+    if order["regional"] == true { Ack::Regional } else { Ack::Global }
 }
 
 fn many(order: &Json) -> impl Iterator<Item = PlainUpdate> {
@@ -181,6 +210,9 @@ async fn snapshot(client: &Client, order: &Json) -> Result<Json, Error> {
     let (mut watch, mut sizes) = (client.watch(filter, Start::Snapshot), Vec::new());
     while let Event::Snapshot { entities, more, .. } = watch.next().await? {
         sizes.push(count_values(&entities));
+        if order["forget"] == true {
+            client.forget_bookmark();
+        }
         if !more {
             break;
         }

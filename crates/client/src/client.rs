@@ -16,7 +16,9 @@ use crate::hedge::Hedger;
 use crate::ids::IdAllocator;
 use crate::link::Access;
 use crate::pending_values::hide_assumption;
+use crate::prepared::Preparer;
 use crate::routes::RegionRoutes;
+use crate::writes::Memory;
 use crate::{Config, Error, PreparedRequest, lock, resend, writes};
 
 /// About 95 bits, and short enough to be stored without an allocation.
@@ -41,6 +43,7 @@ struct ClientShared {
     hedger: Hedger,
     ids: Arc<IdAllocator>,
     bookmark: Mutex<Option<Bookmark>>,
+    memory: Mutex<Memory>,
     stamp: Mutex<Option<Stamp>>,
     /// The id of the process that made it.
     process: u32,
@@ -55,9 +58,10 @@ impl Client {
         Alphanumeric.append_string(&mut random, &mut name, RANDOM_NAME_CHARS);
         let routes = RegionRoutes::new(config.regions, config.prefers_first, &config.access);
         let ids = IdAllocator::new(&name);
-        let (hedger, bookmark, stamp) = Default::default();
+        let (hedger, bookmark, memory, stamp) = Default::default();
         let process = std::process::id();
-        let shared = Arc::new(ClientShared { routes, hedger, ids, bookmark, stamp, process });
+        let shared =
+            Arc::new(ClientShared { routes, hedger, ids, bookmark, memory, stamp, process });
         let timeout = config.timeout.min(limits::TIMEOUT);
         Self { shared, timeout, attempts: config.attempts, anchor: None }
     }
@@ -147,10 +151,11 @@ impl Client {
     /// still fails.
     pub fn forget_bookmark(&self) {
         *lock(&self.shared.bookmark) = None;
+        *lock(&self.shared.memory) = Memory::default();
     }
 
-    /// Prepares a call for [`Client::send`]. It gets the client's bookmark and timeout, and an
-    /// idempotency key if it takes one and has none.
+    /// Prepares a call for [`Client::send`]. It gets the client's timeout, and an idempotency key if
+    /// it takes one and has none. Each send has the client's bookmark as it is by then.
     pub fn prepare(&self, mut call: Call) -> PreparedRequest {
         let ids = &self.shared.ids;
         let _guard = match &mut call {
@@ -162,21 +167,32 @@ impl Client {
             }
             _ => None,
         };
-        let bookmark = self.bookmark_to_send();
+        let anchor = self.anchor.as_ref().and_then(|it| lock(it).clone());
+        let bookmark = self.bookmark_with(anchor.clone());
         let mut prepared =
             PreparedRequest::from(CallRequest { call, bookmark, timeout: self.timeout });
-        (prepared._guard, prepared.has_clients_bookmark) = (_guard, self.anchor.is_none());
+        prepared._guard = _guard;
+        prepared.prepared_by = Some(Preparer { ids: ids.clone(), anchor });
         prepared
     }
 
-    fn bookmark_to_send(&self) -> Option<Bookmark> {
-        match (self.anchor.as_ref().and_then(|it| lock(it).clone()), self.bookmark()) {
-            (Some(anchor), Some(mut own)) if own.can_join(&anchor) => {
-                own.join(&anchor);
+    fn bookmark_with(&self, other: Option<Bookmark>) -> Option<Bookmark> {
+        match (other, self.bookmark()) {
+            (Some(other), Some(mut own)) if own.can_join(&other) => {
+                own.join(&other);
                 Some(own)
             }
-            (anchor, own) => anchor.or(own),
+            (other, own) => other.or(own),
         }
+    }
+
+    /// Has a request cover what the client has written since it was prepared, and drop what the
+    /// client has had to forget. Another client adds its bookmark to the preparer's.
+    fn renew_bookmark(&self, prepared: &mut PreparedRequest) {
+        let Some(Preparer { ids, anchor }) = &prepared.prepared_by else { return };
+        let is_own = Arc::ptr_eq(ids, &self.shared.ids);
+        let kept = if is_own { anchor.clone() } else { prepared.request.bookmark.take() };
+        prepared.request.bookmark = self.bookmark_with(kept);
     }
 
     /// Fixes a prepared request's stamp before it is sent, and so a plain write's region. Call it
@@ -203,12 +219,13 @@ impl Client {
         let ClientShared { routes, hedger, process, .. } = &*self.shared;
         assert!(*process == std::process::id(), "this client was made before a fork");
         prepared.is_final = false;
-        if prepared.is_resend_with_bookmark_of(&self.shared.ids) {
-            prepared.request.bookmark = self.bookmark_to_send();
-        }
+        self.renew_bookmark(prepared);
         let answer = match prepared.request.call {
             // Boxed, or every call's future would have room for it.
-            Call::Writes { .. } => Box::pin(writes::deliver(routes, hedger, prepared)).await,
+            Call::Writes { .. } => {
+                let memory = lock(&self.shared.memory).clone();
+                Box::pin(writes::deliver(routes, hedger, memory, prepared)).await
+            }
             _ => resend::deliver(routes, hedger, prepared).await,
         };
         prepared.note_ending(&answer);

@@ -99,10 +99,6 @@ impl SequenceGuard {
     pub(crate) fn covers(&self, id: &RequestId) -> bool {
         self.ids.names[self.name] == id.client && id.sequence >= self.sequence
     }
-
-    pub(crate) fn is_from(&self, ids: &Arc<IdAllocator>) -> bool {
-        Arc::ptr_eq(&self.ids, ids)
-    }
 }
 
 impl Drop for SequenceGuard {

@@ -82,6 +82,7 @@ mod calls;
 mod client;
 mod config;
 mod discovery;
+mod doubt;
 mod erasures;
 mod error;
 mod forgotten;

@@ -9,6 +9,7 @@ use meridian_model::{Bookmark, Position, Region, RequestId, Stamp, limits};
 
 use crate::ids::{IdAllocator, SequenceGuard};
 use crate::link::IdScope;
+use crate::writes::Progress;
 
 /// A request with its idempotency key. However often it is [sent](crate::Client::send), it takes
 /// effect at most once.
@@ -35,8 +36,10 @@ pub struct PreparedRequest {
     unstamped_since: Option<SystemTime>,
     /// It is a plain write, or asks about one.
     pub(crate) stays_in_region: bool,
-    /// A resend has the bookmark that the client has by then.
-    pub(crate) has_clients_bookmark: bool,
+    /// Each send has the bookmark that its client has by then, unless this is `None`.
+    pub(crate) prepared_by: Option<Preparer>,
+    /// The results of many writes, while any of them is unknown.
+    pub(crate) progress: Option<Box<Progress>>,
     /// Its stamps are no longer chosen afresh for each send.
     pub(crate) keeps_stamps: bool,
     /// Where the first such send's id is remembered.
@@ -48,6 +51,14 @@ pub struct PreparedRequest {
     /// Where in a transaction it is.
     pub(crate) stage: Stage,
     pub(crate) _guard: Option<SequenceGuard>,
+}
+
+/// The client that prepared a request.
+#[derive(Debug)]
+pub(crate) struct Preparer {
+    pub(crate) ids: Arc<IdAllocator>,
+    /// The bookmark of the answer that the request goes on from, which is never forgotten.
+    pub(crate) anchor: Option<Bookmark>,
 }
 
 impl From<CallRequest> for PreparedRequest {
@@ -62,7 +73,8 @@ impl From<CallRequest> for PreparedRequest {
             is_final: false,
             look_after: None,
             unstamped_since: None,
-            has_clients_bookmark: false,
+            prepared_by: None,
+            progress: None,
             keeps_stamps: false,
             scope: None,
             transfer_time: Duration::ZERO,
@@ -118,12 +130,6 @@ impl PreparedRequest {
     /// Whether the client made this id. One that its caller gave may be given again, with no stamp.
     pub(crate) fn owns(&self, id: &RequestId) -> bool {
         self._guard.as_ref().is_some_and(|guard| guard.covers(id))
-    }
-
-    /// The client may have had to forget the bookmark that the first send had.
-    pub(crate) fn is_resend_with_bookmark_of(&self, client: &Arc<IdAllocator>) -> bool {
-        let is_its_own = self._guard.as_ref().is_some_and(|it| it.is_from(client));
-        self.sends > 0 && self.has_clients_bookmark && is_its_own
     }
 
     pub(crate) fn set_stamp(&mut self, stamp: Stamp) {
@@ -221,7 +227,7 @@ impl PreparedRequest {
     /// Sends this bookmark instead of the client's.
     #[must_use]
     pub fn with_bookmark(mut self, bookmark: Option<Bookmark>) -> Self {
-        (self.request.bookmark, self.has_clients_bookmark) = (bookmark, false);
+        (self.request.bookmark, self.prepared_by) = (bookmark, None);
         self
     }
 }

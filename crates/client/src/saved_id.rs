@@ -67,7 +67,7 @@ impl PreparedRequest {
             key.stamp = Some(saved.stamp);
         }
         let region = Some(saved.stamp.region.index().to_string().into());
-        self.scope = Some(IdScope { region, holder: saved.holder.clone() });
+        self.scope = Some(IdScope { region, holder: saved.holder.clone(), token: None });
         (self.may_have_run, self.gateway, self._guard) = (true, None, None);
         self
     }

@@ -96,7 +96,9 @@ async fn a_transaction_and_a_watch_name_their_branch_even_once_the_bookmark_is_f
 
 #[tokio::test]
 async fn an_answer_to_an_earlier_request_does_not_uncover_a_regional_write() {
-    let prepare = |client: &Client| client.prepare(Call::Verify { resume: None });
+    let prepare = |client: &Client| {
+        client.prepare(Call::Verify { resume: None }).with_bookmark(client.bookmark())
+    };
     let (_cluster, client, _, mut earlier) = start_with_unmerged_write(prepare).await;
     client.send(&mut earlier).await.unwrap();
     assert_eq!(client.bookmark().unwrap().unmerged.len(), 1);

@@ -5,7 +5,7 @@
 use std::collections::BTreeSet;
 use std::time::Duration;
 
-use meridian_client::{Client, Config, Error, PreparedRequest, update};
+use meridian_client::{Client, Config, Error, PreparedRequest, Start, update};
 use meridian_harness::{EAST, GatewayBehaviour, TestCluster, region, write};
 use meridian_model::api::{self, Ack, Call, CallRequest, Code, Reply};
 use meridian_model::{Position, Region, RequestId, ValueRef};
@@ -592,4 +592,30 @@ async fn a_resend_goes_without_a_bookmark_that_the_client_has_forgotten() {
     client.forget_bookmark();
     client.send(&mut prepared).await.unwrap();
     assert_eq!(cluster.state().calls.last().unwrap().1.bookmark, None);
+}
+
+#[tokio::test]
+async fn a_request_covers_what_its_client_wrote_after_preparing_it() {
+    let (cluster, client) = start().await;
+    let other = Client::new(Config::for_cluster(&cluster.file, Region(0)).timeout(LONG));
+    let saved = client.new_id("scanner", 1).await.unwrap();
+    let prepare = |by: &Client| by.prepare_write_if([], [update("e").add("n", 1)]);
+    for mut early in [prepare(&client), prepare(&client).with_id(&saved), prepare(&other)] {
+        let written = client.write(update("e").set("n", 1)).await.unwrap();
+        client.send(&mut early).await.unwrap();
+        let sent = cluster.state().calls.last().unwrap().1.bookmark.clone();
+        assert_eq!(sent.map(|it| it.position), Some(written));
+    }
+}
+
+#[tokio::test]
+async fn a_snapshots_page_that_is_refused_for_time_is_given_longer() {
+    let (cluster, client) = start().await;
+    cluster.set(0..9, refusing(Code::Unavailable, 10));
+    let brief = Duration::from_millis(100);
+    let mut watch = client.with_timeout(brief).watch(Default::default(), Start::Snapshot);
+    tokio::select! {
+        event = watch.next() => panic!("{event:?}"),
+        () = cluster.until(|state| state.calls.iter().any(|(_, it)| it.timeout > brief)) => {}
+    }
 }

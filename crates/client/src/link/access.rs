@@ -41,6 +41,11 @@ impl Access {
         }
     }
 
+    pub(crate) fn token(&self) -> Option<Token> {
+        let Self::Secured(_, token) = self else { return None };
+        Some(token.clone())
+    }
+
     pub(crate) fn holder(&self) -> Option<Key> {
         let Self::Secured(_, token) = self else { return None };
         claimed_holder(token)

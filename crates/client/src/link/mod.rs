@@ -76,6 +76,8 @@ pub(crate) struct IdScope {
     /// As the gateway names it.
     pub region: Option<Key>,
     pub holder: Option<Key>,
+    /// In a request's scope, this is set only if every send that may have run had it.
+    pub token: Option<meridian_model::Token>,
 }
 
 /// The connection is closed when the last clone is dropped.
