@@ -110,7 +110,34 @@ async fn the_exit_code_says_what_happened() {
     shell.cluster.set(0..3, GatewayBehaviour::Healthy);
     shell.cluster.release();
     let again = format!("write e n=1 --id {}:{}", id["client"].as_str().unwrap(), id["sequence"]);
+    shell.run(&again, 4).await;
+    let again = format!("{again} --stamp {}", id["stamp"].as_str().unwrap());
     assert_eq!(shell.run(&again, 0).await, format!("written at {}\n", shell.cluster.nth(5)));
+}
+
+#[tokio::test]
+async fn a_write_leaves_a_first_region_that_is_down_and_its_repeat_follows_it() {
+    let shell = Shell::open().await;
+    shell.cluster.set(0..3, GatewayBehaviour::Paused);
+    shell.cluster.set(3..9, GatewayBehaviour::Slow);
+    let id = shell.json("write e n=1", 4).await["id"].take();
+    shell.cluster.set(0..9, GatewayBehaviour::Healthy);
+    shell.cluster.release();
+    let [client, stamp] = ["client", "stamp"].map(|name| id[name].as_str().unwrap());
+    shell.run(&format!("write e n=1 --id {client}:1"), 4).await;
+    shell.run(&format!("write e n=1 --id {client}:1 --stamp {stamp}"), 0).await;
+    assert_eq!(shell.cluster.log().await.len(), 1);
+    assert!(shell.cluster.state().calls.iter().all(|(gateway, _)| region(*gateway) != Region(0)));
+}
+
+#[tokio::test]
+async fn a_mark_beside_a_removal_is_refused_unless_the_entity_is_set_again() {
+    let shell = Shell::open().await;
+    for removal in ["--remove e", "--erase e", "--remove e --set f.n=1"] {
+        shell.run(&format!("transact {removal} --set-as-of 200"), 2).await;
+    }
+    assert_eq!(shell.cluster.log().await, []);
+    shell.run("transact --remove e --set e.n=null --set-as-of 200", 0).await;
 }
 
 #[tokio::test]

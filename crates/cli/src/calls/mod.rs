@@ -13,8 +13,8 @@ use anyhow::{Context as _, Result};
 use indicatif::{ProgressBar, ProgressStyle};
 use meridian_api::{json, verify};
 use meridian_client::{Client, Config, Error};
-use meridian_model::api::{CallResponse, Code, IdempotencyKey, Reply};
-use meridian_model::{Bookmark, Cluster, Outcome, Region, RequestId, limits};
+use meridian_model::api::{At, Call, CallResponse, Code, IdempotencyKey, Reply};
+use meridian_model::{Bookmark, Cluster, Outcome, Region, RequestId, Selection, limits};
 
 use self::repeats::Origin;
 use crate::context::{Exit, GlobalArgs};
@@ -60,6 +60,22 @@ impl ConnectionArgs {
         Self { region: name.or(self.region.as_ref()).cloned(), ..self.clone() }
     }
 
+    /// The first region that is up, for a command that must then stay there. One that is cut off
+    /// is passed over too, if the token may read keys with this prefix.
+    pub(crate) async fn open_region(
+        &self,
+        cluster: &Cluster,
+        prefix: &str,
+    ) -> Result<Option<Region>> {
+        let (client, _) = self.client(cluster, limits::DEFAULT_TIMEOUT, false)?;
+        let mut answer = client.call(Call::Stamp).await?;
+        if self.region.is_none() && cluster.regions().len() > 1 {
+            let entities = vec![(format!("{prefix}-").into(), Selection::only(["-"]))];
+            answer = client.call(Call::Read { entities, at: At::Latest }).await.unwrap_or(answer);
+        }
+        Ok(answer.stamp.map(|stamp| stamp.region))
+    }
+
     /// `timeout` applies unless one was given. A client that `stays_home` never changes region.
     pub(crate) fn client(
         &self,
@@ -73,9 +89,10 @@ impl ConnectionArgs {
                 .with_context(|| format!("no region is called {name:?}; there are {}", known()))
         })?;
         let timeout = self.timeout_ms.map_or(timeout, Duration::from_millis);
-        let origin = Origin::now(cluster, home);
+        let stays_home = stays_home || self.region.is_some() || cluster.regions().len() == 1;
+        let origin = Origin::now(cluster, stays_home.then_some(home));
         let mut config = Config::for_cluster(cluster, home).label(&origin.label()).timeout(timeout);
-        if self.region.is_some() || stays_home {
+        if stays_home {
             config = config.home_only();
         }
         let client = Client::new(config);
@@ -127,8 +144,10 @@ impl<'a> CliClient<'a> {
             CallCommand::Verify(connection) => (connection, limits::TIMEOUT),
         };
         let cluster = context.load_cluster()?;
-        // A write that is repeated with its `--id` must reach the same region each time.
-        let stays_home = matches!(command, CallCommand::Write(_));
+        let (connection, stays_home) = match command {
+            CallCommand::Write(write) => write.connection(&cluster),
+            _ => (connection.clone(), false),
+        };
         let (client, origin) = connection.client(&cluster, timeout, stays_home)?;
         Ok(Self { context, cluster, client, origin })
     }

@@ -9,7 +9,8 @@ use meridian_api::json::Endpoint;
 use meridian_client::{Client, Error};
 use meridian_model::api::{self, Ack, Call, CallResponse};
 use meridian_model::{
-    AsOf, Changes, Condition, Erase, Key, Name, Read, SearchRead, Transaction, Value, WriteIntent,
+    AsOf, Changes, Cluster, Condition, Erase, Key, Name, Read, SearchRead, Transaction, Value,
+    WriteIntent,
 };
 
 use super::repeats::{IdArgs, Origin};
@@ -37,6 +38,12 @@ pub(crate) struct WriteArgs {
 }
 
 impl WriteArgs {
+    /// Also says whether it must stay in one region, as a repeat must: that of its stamp.
+    pub(super) fn connection(&self, cluster: &Cluster) -> (ConnectionArgs, bool) {
+        let stamped = self.id.region().filter(|_| self.connection.region.is_none());
+        (self.connection.in_region(cluster, stamped), self.id.is_given())
+    }
+
     pub(super) fn call(self) -> Call {
         let ack = if self.ack == "regional" { Ack::Regional } else { Ack::Global };
         let changes =
@@ -134,9 +141,16 @@ impl FromArgMatches for PartsInOrder {
         if names.len() < edits.len() {
             edits.sort_by_key(|(index, _)| *index);
         }
-        let edits = edits.into_iter().map(|(_, write)| WriteIntent { set_as_of, ..write });
         let erasures = erase.into_iter().map(|key| WriteIntent::erasure(key, Erase::Now));
-        let writes = remove.into_iter().chain(erasures).chain(edits).collect();
+        let mut writes = Vec::from_iter(remove.into_iter().chain(erasures));
+        let is_set_again =
+            |removal: &WriteIntent| edits.iter().any(|(_, write)| write.target == removal.target);
+        if set_as_of.is_some() && !writes.iter().all(is_set_again) {
+            let why = "--remove and --erase leave no mark, so --set-as-of would not keep late \
+                       writes out; also --set each of the entity's attributes to null";
+            return Err(clap::Error::raw(ErrorKind::ArgumentConflict, why));
+        }
+        writes.extend(edits.into_iter().map(|(_, write)| WriteIntent { set_as_of, ..write }));
         Ok(Self(Transaction { reads: read, searches, conditions, writes, ..Default::default() }))
     }
 

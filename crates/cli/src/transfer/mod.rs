@@ -131,12 +131,12 @@ pub(crate) fn import(context: &GlobalArgs, args: ImportArgs) -> Result<Exit> {
     let holder = cluster.credentials().and_then(|it| claimed_holder(&it.token));
     let ids_kib = cluster.credentials().and_then(|it| claimed_quota(&it.token)?.ids_kib);
     let resume = Resume { folder, restart, ids_kib, holder: holder.map(|it| it.to_string()) };
-    let connect = |region| {
-        let connection = args.connection.in_region(&cluster, region);
-        Ok(connection.client(&cluster, CALL_TIMEOUT, true)?.0)
-    };
     let imported = runtime()?.block_on(async {
-        connect(None)?.with_timeout(limits::DEFAULT_TIMEOUT).ready().await?;
+        let open = args.connection.open_region(&cluster, &options.prefix).await?;
+        let connect = |region: Option<_>| {
+            let connection = args.connection.in_region(&cluster, region.or(open));
+            Ok(connection.client(&cluster, CALL_TIMEOUT, true)?.0)
+        };
         import::import(connect, cluster.attributes().clone(), options, resume, progress.clone())
             .await
     });
