@@ -75,6 +75,10 @@ type call struct {
 	answeredIn string
 	// holder sent it last.
 	holder string
+	// onlyToken is set if every send that may have run had this one.
+	onlyToken string
+	// forgettings is how often the client had forgotten its bookmark when it was last sent.
+	forgettings uint64
 	// lookAfter is where to look for it in the stream, once its id has been forgotten.
 	lookAfter *Position
 	// pointers give a transaction's From writes their keys.
@@ -136,14 +140,19 @@ func (c *call) mayLeaveRegion() bool {
 
 func (c *call) isRegional() bool { return c.body["ack"] == Regional }
 
-// reopenRegional puts in doubt each write that has had a regional ack.
+// reopenRegional puts in doubt each write that has had a regional ack, once the whole call has been
+// answered. Otherwise a call that is admitted only in part would never end. It does so sooner if the client
+// has forgotten its bookmark, as it must when acks have been lost.
 func (c *call) reopenRegional() {
 	if !c.isRegional() {
 		return
 	}
 	// The anchor covers the ack, and is invalid if that was lost.
 	c.anchor = ""
-	wasAnswered := c.isAnswered
+	wasAnswered, earlier := c.isAnswered, c.forgettings
+	if c.forgettings = c.client.bookmarks.forgettings.Load(); !wasAnswered && c.forgettings == earlier {
+		return
+	}
 	for _, it := range c.parts {
 		if (it.result == nil && wasAnswered) || (it.result != nil && it.result.Err == nil) {
 			it.result, it.mayHaveRun, c.isAnswered = nil, true, false
@@ -163,6 +172,25 @@ func (c *call) isInDoubt() bool {
 func (c *call) mayYetRun() bool {
 	mayRun := func(it *part) bool { return it.mayHaveRun && !it.isForgotten }
 	return !c.isAnswered && slices.ContainsFunc(c.open(), mayRun)
+}
+
+// noteSending comes before each send.
+func (c *call) noteSending(with *credentials) {
+	if !c.isInDoubt() && len(c.open()) == len(c.parts) {
+		c.onlyToken = with.token
+	} else if c.onlyToken != with.token {
+		c.onlyToken = ""
+	}
+	c.holder, c.wasSent = with.holder, true
+}
+
+// isRuledOutBy reports whether a gateway's error shows that no send has run.
+func (c *call) isRuledOutBy(why *failure) bool {
+	if why.Code == ErrForbidden && c.onlyToken != "" {
+		// Every release holds a plain write to the same prefixes.
+		return c.isPlainWrite() || why.InEverySend
+	}
+	return why.Code == ErrInvalid && (why.InEverySend || why.AsAWhole)
 }
 
 func (c *call) noteForgotten(it *part, why *failure) {

@@ -5,7 +5,8 @@ package meridian
 //   - Every send of a request has the same id, so it takes effect once.
 //   - A request gets a recent stamp from its gateway for each send, until one may have run. Every later
 //     send keeps that stamp, which names the only region that will take a plain write.
-//   - A refusal is about only the send that it answers, and ends no doubt about an earlier one.
+//   - A refusal is about only the send that it answers, and ends no doubt about an earlier one. The
+//     table in docs/internals/may-it-have-run.md has the whole rule.
 //   - An HTTP proxy may repeat a send, and pass on only the last answer. So a refusal that has come
 //     through one leaves doubt.
 //   - An error about the whole region is no fault of the gateway, and the client stays with it.
@@ -180,7 +181,8 @@ func (d *delivery) send(ctx context.Context) {
 		doublings = min(doublings, probeDoublingsWhileClosed)
 	}
 	to := target{route, gateway, d.client.credentials.Load(), probeTimeout << doublings, whileClosed}
-	if d.isInDoubt() && d.holder != to.credentials.holder {
+	// A cluster that has been secured since does recognise an id that had no holder.
+	if d.isInDoubt() && d.holder != "" && d.holder != to.credentials.holder {
 		d.final = &Error{Code: ErrForbidden, Message: "only the holder that first sent it can resend it"}
 		return
 	}
@@ -204,7 +206,7 @@ func (d *delivery) send(ctx context.Context) {
 		}
 		return
 	}
-	d.holder, d.wasSent = to.credentials.holder, true
+	d.noteSending(to.credentials)
 	got, it, mayHaveRun := d.post(ctx, to, d.path, body)
 	if whileClosed && got.wasTaken() {
 		route.hold.opened()
@@ -233,6 +235,12 @@ func (d *delivery) stampParts(ctx context.Context, to target) bool {
 			return false
 		}
 		recent = stamp{text: it.Stamp, region: got.region}
+	}
+	// Writes to one entity keep their order only while they all go to one region.
+	if len(parts) > 0 && len(parts) < len(d.parts) && recent.region != parts[0].stamp.region {
+		to.route.keepStamp(to.gateway, stamp{})
+		d.failover.failed(to.route, to.gateway, false)
+		return false
 	}
 	for _, it := range parts {
 		it.stamp, it.isForgotten = recent, false
@@ -368,9 +376,8 @@ func (d *delivery) takeError(to target, status int, it *failure) {
 		}
 	}
 	// A proxy's repeats all had one token, but an earlier send of ours may have had another.
-	isInEverySend := it.InEverySend || it.AsAWhole
-	d.wasRelayed = d.wasRelayed && !isInEverySend
-	if isInEverySend && it.Code == ErrInvalid {
+	d.wasRelayed = d.wasRelayed && !it.InEverySend && !it.AsAWhole
+	if d.isRuledOutBy(it) {
 		for _, part := range d.open() {
 			part.mayHaveRun = false
 		}

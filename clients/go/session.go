@@ -6,6 +6,7 @@ import (
 	"slices"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"time"
 )
 
@@ -70,8 +71,9 @@ func (s *sequences) release(first uint64) {
 // Bookmarks are opaque, so those of overlapping calls are all kept, and all sent. The answer's then
 // replaces them: there are never more than there were calls at once.
 type bookmarks struct {
-	mutex sync.Mutex
-	kept  []string
+	mutex       sync.Mutex
+	kept        []string
+	forgettings atomic.Uint64
 }
 
 // with adds the bookmark of an answer whose position a request goes on from. Only that says which
@@ -97,6 +99,7 @@ func (b *bookmarks) forget() {
 	b.mutex.Lock()
 	defer b.mutex.Unlock()
 	b.kept = nil
+	b.forgettings.Add(1)
 }
 
 // union gives a new sorted list.

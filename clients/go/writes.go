@@ -3,7 +3,6 @@ package meridian
 import (
 	"context"
 	"encoding/json"
-	"slices"
 )
 
 // Ack says how far a plain write must have got before it is answered.
@@ -92,9 +91,6 @@ func (d *delivery) takeResults(got answer) bool {
 	if json.Unmarshal(got.body, &reply) != nil || len(reply.Results) != len(sent) {
 		return false
 	}
-	// If the bookmark was good, a write that is invalid now was invalid in every send. But each gateway
-	// judges a mark by its own clock and edition, so another may have taken such a write.
-	isBookmarkGood := slices.ContainsFunc(reply.Results, func(it writeResult) bool { return it.Error == nil })
 	restamps := d.restamps
 	var obstacle *Error
 	for at, it := range sent {
@@ -108,9 +104,7 @@ func (d *delivery) takeResults(got answer) bool {
 		if why.isForgottenID() {
 			d.noteForgotten(it, why)
 		}
-		hasMark := it.body["as_of"] != nil || it.body["as_of_time"] != nil
-		wasAlwaysInvalid := isBookmarkGood && why.Code == ErrInvalid && !hasMark
-		endsDoubt := why.InEverySend || (d.isSettling && why.isForgottenID()) || wasAlwaysInvalid
+		endsDoubt := d.isRuledOutBy(why) || (d.isSettling && why.isForgottenID())
 		switch {
 		case !why.isFinal():
 			d.retryAfter = max(d.retryAfter, why.retryAfter())

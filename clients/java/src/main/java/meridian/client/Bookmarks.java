@@ -14,6 +14,7 @@ import java.util.TreeSet;
  */
 final class Bookmarks {
   private final SortedSet<String> kept = new TreeSet<>();
+  private long forgettings;
 
   /** All of them and one more, which may be empty, joined by commas. */
   synchronized String with(String anchor) {
@@ -30,6 +31,11 @@ final class Bookmarks {
 
   synchronized void forget() {
     kept.clear();
+    forgettings++;
+  }
+
+  synchronized long forgettings() {
+    return forgettings;
   }
 
   private static List<String> split(String joined) {

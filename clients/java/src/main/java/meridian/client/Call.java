@@ -40,8 +40,11 @@ final class Call<R> {
   /** Where to look for it in the stream, once its id has been forgotten. */
   OptionalLong lookAfter = OptionalLong.empty();
 
-  /** Whether this process has tried to send it. */
-  boolean wasSent;
+  /** Null unless every send that may have run had this one token. */
+  private Credentials onlyCredentials;
+
+  /** How often the client had forgotten its bookmark when it was last sent. */
+  private long forgettings;
 
   /** Whether an HTTP proxy may have run it before the send that was last answered. */
   boolean wasRelayed;
@@ -113,6 +116,23 @@ final class Call<R> {
     return !isAnswered && open().stream().anyMatch(part -> part.mayHaveRun && !part.isForgotten);
   }
 
+  /** Comes before each send. */
+  void noteSending(Credentials with) {
+    boolean isUntouched = !isInDoubt() && open().size() == parts.size();
+    boolean isOnly = isUntouched || with.equals(onlyCredentials);
+    onlyCredentials = isOnly && !with.equals(Credentials.NONE) ? with : null;
+    holder = with.holder();
+  }
+
+  /** Whether a gateway's error shows that no send has run. */
+  boolean isRuledOutBy(Failure why) {
+    if (why.code() == Failure.Code.FORBIDDEN && onlyCredentials != null) {
+      // Every release holds a plain write to the same prefixes.
+      return isPlainWrite() || why.inEverySend();
+    }
+    return why.code() == Failure.Code.INVALID && (why.inEverySend() || why.asAWhole());
+  }
+
   /** For a request that has proved to be at fault itself, so that no send of it can have run. */
   void endDoubt() {
     open().forEach(part -> part.mayHaveRun = false);
@@ -125,14 +145,22 @@ final class Call<R> {
         OptionalLong.of(Math.min(lookAfter.orElse(Long.MAX_VALUE), why.lookAfter().orElseThrow()));
   }
 
-  /** Puts in doubt each write that has had a regional ack, which can be lost with its region. */
-  void reopenRegional() {
+  /**
+   * Puts in doubt each write that has had a regional ack, which can be lost with its region. That
+   * waits until the whole call has been answered, or one that is admitted only in part would never
+   * end; or until the client has forgotten its bookmark, as it must when acks have been lost.
+   */
+  void reopenRegional(long forgettingsNow) {
     if (!isRegional()) {
       return;
     }
     // The anchor covers the ack, and is invalid if that was lost.
     anchor.bookmark = "";
     boolean wasAnswered = isAnswered;
+    if (!wasAnswered && forgettings == forgettingsNow) {
+      return;
+    }
+    forgettings = forgettingsNow;
     for (Part part : parts) {
       if (part.result instanceof WriteResult.Written || (part.result == null && wasAnswered)) {
         part.result = null;

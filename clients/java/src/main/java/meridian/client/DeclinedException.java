@@ -1,5 +1,7 @@
 package meridian.client;
 
+import java.util.Collections;
+import java.util.HashMap;
 import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalInt;
@@ -31,7 +33,7 @@ public final class DeclinedException extends MeridianException {
     this.position = position;
     this.reason = reason;
     this.condition = condition;
-    this.found = Map.copyOf(found);
+    this.found = Collections.unmodifiableMap(new HashMap<>(found));
   }
 
   /** Where in the log it was declined. */

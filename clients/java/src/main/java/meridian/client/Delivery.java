@@ -26,6 +26,7 @@ import meridian.client.http.Exchange;
  *   <li>A request is put in doubt before each send, and taken out again only on evidence. Whatever
  *       is thrown in between therefore leaves it in doubt.
  *   <li>A refusal is about only the send that it answers, and ends no doubt about an earlier one.
+ *       The table in docs/internals/may-it-have-run.md has the whole rule.
  *   <li>An error about the whole region is no fault of the gateway, and the client stays with it.
  * </ul>
  */
@@ -166,7 +167,10 @@ final class Delivery {
         rounds = Math.min(rounds, PROBE_DOUBLINGS_WHILE_CLOSED);
       }
       var to = new Target(route, route.gateway(), session.credentials, rounds);
-      if (call.isInDoubt() && !call.holder.equals(to.credentials().holder())) {
+      // A cluster that has been secured since does recognise an id that had no holder.
+      if (call.isInDoubt()
+          && !call.holder.isEmpty()
+          && !call.holder.equals(to.credentials().holder())) {
         finalFailure =
             Failure.of(Failure.Code.FORBIDDEN, "only the holder that first sent it can resend it");
       } else if ((!route.isDown() || isRunning(to)) && stampParts(to)) {
@@ -259,8 +263,7 @@ final class Delivery {
     }
     List<Part> sent = call.open();
     List<Part> neverRun = sent.stream().filter(part -> !part.mayHaveRun).toList();
-    call.holder = to.credentials().holder();
-    call.wasSent = true;
+    call.noteSending(to.credentials());
     neverRun.forEach(part -> part.mayHaveRun = true);
 
     Posted posted = post(to, call.path, body);
@@ -286,9 +289,6 @@ final class Delivery {
       }
     } catch (InvalidRequestException e) {
       complaint = e.getMessage();
-    }
-    if (!call.wasSent) {
-      call.endDoubt();
     }
     finalFailure = Failure.of(Failure.Code.INVALID, complaint);
     return null;
@@ -323,9 +323,6 @@ final class Delivery {
       throw new JsonObject.Malformed(
           "it has " + positions.size() + " results for " + sent.size() + " writes");
     }
-    // If the bookmark was good, a write that is invalid now was invalid in every send. But each
-    // gateway judges a mark by its own clock and edition, so another may have taken such a write.
-    boolean isBookmarkGood = failures.contains(null);
     boolean mayRestamp = restamps < MOST_RESTAMPS;
     boolean hasRestamped = false;
     var hadNotRun = new HashSet<>(neverRun);
@@ -343,13 +340,7 @@ final class Delivery {
       if (why.isForgottenId()) {
         call.noteForgotten(part, why);
       }
-      boolean endsDoubt =
-          why.inEverySend()
-              || (isSettling && why.isForgottenId())
-              || (isBookmarkGood
-                  && why.code() == Failure.Code.INVALID
-                  && !part.body.containsKey("as_of")
-                  && !part.body.containsKey("as_of_time"));
+      boolean endsDoubt = call.isRuledOutBy(why) || (isSettling && why.isForgottenId());
       if (!why.isFinal()) {
         retryAfter = Collections.max(List.of(retryAfter, why.retryAfter()));
       } else if (part.takesNewStamp() && mayRestamp) {
@@ -479,12 +470,10 @@ final class Delivery {
       if (!call.isInDoubt() && ++restamps <= MOST_RESTAMPS) {
         finalFailure = null;
       }
-    } else if (why.inEverySend() || why.asAWhole()) {
-      call.wasRelayed = false;
-      // A proxy's repeats all had one token, but an earlier send of ours may have had another.
-      if (why.code() == Failure.Code.INVALID) {
-        call.endDoubt();
-      }
+    } else if (call.isRuledOutBy(why)) {
+      call.endDoubt();
     }
+    // A proxy's repeats all had one token, though an earlier send of ours may have had another.
+    call.wasRelayed &= !(why.inEverySend() || why.asAWhole());
   }
 }

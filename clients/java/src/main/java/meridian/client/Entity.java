@@ -20,7 +20,8 @@ public record Entity(String key, Map<String, Value> attributes, Map<String, Long
   /** Copies the attributes and the marks. */
   public Entity {
     attributes = Collections.unmodifiableMap(new LinkedHashMap<>(attributes));
-    marks = Map.copyOf(marks);
+    // Map.copyOf takes quadratic time over short names, whose hashes lie close together.
+    marks = marks.isEmpty() ? Map.of() : Collections.unmodifiableMap(new HashMap<>(marks));
   }
 
   /** Makes one that has no marks. */

@@ -67,7 +67,7 @@ public final class Request<T> {
   private T send(Deadline deadline) {
     lock.lock();
     try {
-      call.reopenRegional();
+      call.reopenRegional(session.bookmarks.forgettings());
       boolean wasInDoubt = call.isInDoubt();
       RuntimeException obstacle = deliver(deadline);
       if (obstacle != null) {

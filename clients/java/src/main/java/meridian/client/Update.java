@@ -3,11 +3,11 @@ package meridian.client;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.TreeMap;
 import java.util.function.Function;
 
 /**
@@ -79,7 +79,9 @@ public final class Update {
   /** Gives each of the attributes its {@linkplain Value#of value}. */
   public Update setAll(Map<String, ?> values) {
     var added = new ArrayList<Edit>(values.size());
-    values.forEach((attribute, value) -> added.add(new Edit.Assign(attribute, Value.of(value))));
+    // A map's order may differ in each process, and a resend must be the same request.
+    new TreeMap<String, Object>(values)
+        .forEach((attribute, value) -> added.add(new Edit.Assign(attribute, Value.of(value))));
     return with(added);
   }
 
@@ -198,14 +200,21 @@ public final class Update {
         write.put(erasesEntity ? "erase" : "remove", true);
       }
       var operandsByKind = new HashMap<String, Map<String, Object>>();
-      var named = new HashSet<String>();
-      while (next < edits.size() && named.add(edits.get(next).attribute())) {
+      var named = new HashMap<String, Edit>();
+      while (next < edits.size() && joins(named, edits.get(next))) {
         addOperand(operandsByKind, edits.get(next++));
       }
       write.putAll(operandsByKind);
       writes.add(addMarksTo(write));
     } while (next < edits.size());
     return writes;
+  }
+
+  /** Whether the edit fits in a write that has these. A set or a copy replaces one of its kind. */
+  private static boolean joins(Map<String, Edit> named, Edit edit) {
+    Edit earlier = named.put(edit.attribute(), edit);
+    return earlier == null
+        || (earlier.getClass() == edit.getClass() && !(edit instanceof Edit.Add));
   }
 
   private static void addOperand(Map<String, Map<String, Object>> operandsByKind, Edit edit) {

@@ -1,7 +1,7 @@
 package meridian.client;
 
-import java.util.ArrayList;
 import java.util.Collections;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.Optional;
@@ -34,7 +34,7 @@ public record Write(
   /** Copies the attributes. */
   public Write {
     set = Collections.unmodifiableMap(new LinkedHashMap<>(set));
-    unset = Set.copyOf(unset);
+    unset = unset.isEmpty() ? Set.of() : Collections.unmodifiableSet(new HashSet<>(unset));
   }
 
   /** Makes one that is no erasure, and has no mark and no values. */
@@ -53,7 +53,7 @@ public record Write(
   static Write fromJson(String key, JsonObject write) {
     JsonObject values = write.object("set");
     var set = new LinkedHashMap<String, Value>();
-    var unset = new ArrayList<String>();
+    var unset = new HashSet<String>();
     for (String name : values.fields().keySet()) {
       Value value = values.value(name);
       if (value == null) {
@@ -67,7 +67,7 @@ public record Write(
         write.isTrue("remove"),
         write.isTrue("erased"),
         set,
-        unset.isEmpty() ? Set.of() : Set.copyOf(unset),
+        unset,
         write.optionalInteger("as_of"),
         write.optionalInteger("set_as_of"),
         write.has("values")
