@@ -2,6 +2,7 @@
 
 import json
 import socket
+import ssl
 import struct
 import threading
 from collections.abc import Callable
@@ -9,6 +10,7 @@ from contextlib import suppress
 from dataclasses import dataclass
 from http.server import BaseHTTPRequestHandler
 from io import BufferedIOBase
+from urllib.parse import parse_qs
 
 from servers import Proxy
 from stubs import messages
@@ -54,6 +56,13 @@ class Call:
     stage: str = ""
     """Where in a transaction its client says that it is: `first`, `later` or nowhere."""
     has_draw: bool = False
+    with_errors: Callable[..., bytes] = lambda answer, *_: answer
+    """Puts errors in place of the last results of an answer to many writes. Each is a dictionary of
+    fields, whose `code` is a key of `ERRORS`."""
+    sequences: tuple[int, ...] = ()
+    """Those of many writes."""
+    bookmark: str = ""
+    """That of a watch over HTTP."""
 
 
 Meddle = Callable[[Call], bytes | None]
@@ -65,6 +74,10 @@ class FaultyGateway(Proxy):
     def __init__(self, upstream: str, other: Meddle = lambda call: call.forward(), **kinds: Meddle):
         super().__init__(upstream, lambda call: kinds.get(call.kind, other)(call))
         self.RequestHandlerClass, self.messages = _Handler, messages()
+
+    def secure(self, tls: ssl.SSLContext) -> None:
+        """A client sends a token only over TLS."""
+        self.socket = tls.wrap_socket(self.socket, server_side=True, do_handshake_on_connect=False)
 
 
 def read_frame(stream: BufferedIOBase) -> bytes:
@@ -99,8 +112,10 @@ class _Handler(BaseHTTPRequestHandler):
 
     def relay(self) -> None:
         self.writing = threading.Lock()
-        if "upgrade" in self.headers:
+        if self.headers.get("upgrade", "").startswith("meridian-session/"):
             return self.relay_session()
+        if "upgrade" in self.headers:
+            return self.send_error(404)
         if len(self.requestline) > LONGEST_REQUEST_LINE:
             return self.send_error(414)
         body = self.rfile.read(int(self.headers.get("content-length", 0)))
@@ -121,9 +136,25 @@ class _Handler(BaseHTTPRequestHandler):
         def with_level(answer: bytes, level: str) -> bytes:
             return answer.replace(b"\r\n", f"\r\nmeridian-level: {level}\r\n".encode(), 1)
 
+        def with_errors(answer: bytes, *errors: dict) -> bytes:
+            head, _, text = answer.partition(b"\r\n\r\n")
+            reply = json.loads(text)
+            reply["results"][-len(errors) :] = [
+                {"error": {**it, "code": ERRORS[it["code"]][1], "message": it["code"]}}
+                for it in errors
+            ]
+            if all("error" in it for it in reply["results"]):
+                del reply["stamp"]
+            kept = [it for it in head.split(b"\r\n") if not it.startswith(b"content-length")]
+            return b"\r\n".join([*kept, DIRECT, json.dumps(reply).encode()])
+
+        writes = json.loads(body)["writes"] if kind == "writes" else []
+        sequences = tuple(it["id"]["sequence"] for it in writes)
+        [bookmark] = parse_qs(self.path.partition("?")[2]).get("bookmark", [""])
         marks = self.headers.get("meridian-transaction", ""), "meridian-draw" in self.headers
         announces = kind == "read" and bool(json.loads(body).get("announced"))
-        self.answer(Call(kind, forward, error, announces, has_pending, with_level, *marks))
+        rest = *marks, with_errors, sequences, bookmark
+        self.answer(Call(kind, forward, error, announces, has_pending, with_level, *rest))
 
     do_GET = do_POST = relay
 
@@ -133,11 +164,16 @@ class _Handler(BaseHTTPRequestHandler):
                 return read_through(gateway, b"\r\n\r\n")
 
         if self.answer(Call("livez", upgrade, lambda _: b"", False, lambda _: False)):
+            # Threads cannot share a TLS connection.
+            while isinstance(self.connection, ssl.SSLSocket):
+                if not self.relay_frame(read_frame(self.rfile)):
+                    return
             while True:
                 frame = read_frame(self.rfile)
                 threading.Thread(target=self.relay_frame, args=[frame], daemon=True).start()
 
-    def relay_frame(self, frame: bytes) -> None:
+    def relay_frame(self, frame: bytes) -> bool:
+        """Returns whether the connection is still open."""
         request, response = (self.server.messages[it] for it in ("Request", "Response"))
 
         def forward() -> bytes:
@@ -159,13 +195,24 @@ class _Handler(BaseHTTPRequestHandler):
             body = answer[FRAME.size :] + response(level=level).SerializeToString()
             return FRAME.pack(len(body), FRAME.unpack_from(answer)[1]) + body
 
+        def with_errors(answer: bytes, *errors: dict) -> bytes:
+            reply = response.FromString(answer[FRAME.size :])
+            del reply.writes.results[-len(errors) :]
+            for it in errors:
+                code = f"CODE_{it['code'].upper()}"
+                reply.writes.results.add(error={**it, "code": code, "message": it["code"]})
+            body = reply.SerializeToString()
+            return FRAME.pack(len(body), FRAME.unpack_from(answer)[1]) + body
+
         sent = request.FromString(frame[FRAME.size :])
         kind, marks = sent.WhichOneof("call"), (STAGES[sent.stage], sent.HasField("draw"))
         kind = {None: "livez", "events": "watch"}.get(kind, kind)
         announces = bool(sent.read.announced)
+        rest = *marks, with_errors, tuple(it.id.sequence for it in sent.writes.writes)
         # The client or the gateway may hang up at any moment.
         with suppress(OSError, struct.error):
-            if self.answer(Call(kind, forward, error, announces, has_pending, with_level, *marks)):
-                return
+            if self.answer(Call(kind, forward, error, announces, has_pending, with_level, *rest)):
+                return True
         with suppress(OSError):
             self.connection.shutdown(socket.SHUT_RDWR)
+        return False

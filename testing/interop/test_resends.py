@@ -239,8 +239,11 @@ def test_a_rejection_that_is_resent_without_its_values_is_not_taken_for_a_snapsh
 
 
 def results(*each):
+    fields = {"invalid": {"in_every_send": True}, "too_old": {"look_after": 0}}
     each = [
-        {"error": {"code": it, "message": ""}} if isinstance(it, str) else {"position": it}
+        {"error": {"code": it, "message": "", **fields.get(it, {})}}
+        if isinstance(it, str)
+        else {"position": it}
         for it in each
     ]
     return Answer(200, json.dumps({"results": each, "bookmark": "b"}).encode())

@@ -2,6 +2,7 @@
 
 import itertools
 import json
+import os
 import random
 import subprocess
 import sys
@@ -61,6 +62,14 @@ class Driver:
         return {"runs": done["runs"], "seen": done["seen"]}
 
 
+def start_driver(command: list, stack: ExitStack, *regions: str, **env: str) -> Driver:
+    pipes: dict[str, Any] = {"stdin": subprocess.PIPE, "stdout": subprocess.PIPE, "text": True}
+    process = subprocess.Popen([*command, *regions], env=os.environ | env, **pipes)
+    stack.enter_context(process)
+    stack.callback(process.kill)
+    return Driver(process)
+
+
 class Scene:
     """Starts clients of one language, and proxies, which all end with the test."""
 
@@ -69,11 +78,7 @@ class Scene:
         self.bystander = stack.enter_context(demo.client("east"))
 
     def client(self, *regions: str) -> Driver:
-        pipes: dict[str, Any] = {"stdin": subprocess.PIPE, "stdout": subprocess.PIPE, "text": True}
-        command = [*self.command, *(regions or [self.direct("east-1")])]
-        process = self.stack.enter_context(subprocess.Popen(command, **pipes))
-        self.stack.callback(process.kill)
-        return Driver(process)
+        return start_driver(self.command, self.stack, *(regions or [self.direct("east-1")]))
 
     def direct(self, node: str) -> str:
         return self.demo.nodes[node]["api"]
@@ -322,7 +327,7 @@ def test_so_is_one_that_is_too_large(scene: Scene, own: str) -> None:
 
 
 def test_a_forbidden_resend_ends_no_doubt(scene: Scene, own: str) -> None:
-    """The first send may have had a stronger token."""
+    """The client has no token, and a proxy may have given the first send a stronger one."""
     script = Script(lose_answer, then=lambda call: call.error("forbidden", in_every_send=True))
     client = scene.client(scene.faulty(transact=script))
     assert failure(lambda: client.transact(["increment", own, "n"])) == "unknown"
@@ -490,6 +495,22 @@ def test_a_snapshot_goes_on_where_its_stream_broke(scene: Scene, own: str, obsta
     client.do("join", bookmark=scene.bystander.bookmark)
     sizes = client.do("snapshot", prefix=own)
     assert len(sizes) > 1 and sum(sizes) == 7
+
+
+# A snapshot of the Rust client never starts again.
+@pytest.mark.parametrize("command", ["go", "java", "python"], indirect=True)
+@pytest.mark.parametrize("obstacle", ["too_old", "invalid"])
+def test_a_snapshot_that_starts_again_keeps_its_bookmark(
+    scene: Scene, own: str, obstacle: str
+) -> None:
+    """Only that tells a restored cluster from the one that gave the earlier pages."""
+    for name in "abcdef":
+        scene.set(f"{own}a", **{name: "x" * 400_000})
+    script = Script(forward, lambda call: call.error(obstacle))
+    client = scene.client(scene.faulty(watch=script))
+    client.do("join", bookmark=scene.bystander.bookmark)
+    assert sum(client.do("snapshot", prefix=own, forget=True)) == 6
+    assert script.calls[2].bookmark == script.calls[1].bookmark != ""
 
 
 def test_a_watch_opens_behind_a_proxy_after_many_calls_at_once(scene: Scene, own: str) -> None:

@@ -1,8 +1,10 @@
 """Runs the orders of the scenarios that every client shares. README.md describes them."""
 
 import json
+import os
 import sys
 import time
+from concurrent.futures import ThreadPoolExecutor
 from datetime import datetime
 from typing import Any
 
@@ -19,6 +21,7 @@ CODES: dict[type[Exception], str] = {
     Aborted: "aborted",
     meridian.Contended: "contended",
     meridian.DeclinedError: "declined",
+    meridian.Denied: "forbidden",
     meridian.Invalid: "invalid",
     meridian.Refused: "refused",
     meridian.TooOld: "too_old",
@@ -111,6 +114,8 @@ def snapshot(client: Client, order: Json) -> list[int]:
     for page in client.watch(snapshot=True, prefix=order["prefix"]):
         assert isinstance(page, meridian.SnapshotPage)
         sizes = [*([] if page.first else sizes), sum(map(len, page.entities.values()))]
+        if order.get("forget"):
+            client.forget_bookmark()
         if not page.more:
             break
     return sizes
@@ -122,7 +127,8 @@ def prepare_with_id(client: Client, order: Json) -> meridian.PreparedRequest[Any
         case "write":
             return client.prepare_write(plain(order), id=id)
         case "write_many":
-            return client.prepare_write_many(map(plain, order["writes"]), id=id)
+            writes, regional = map(plain, order["writes"]), order.get("regional", False)
+            return client.prepare_write_many(writes, regional=regional, id=id)
         case "add":
             add = update(order["entity"]).add({order["attribute"]: 1})
             return client.prepare_write_if([], [add], id=id)
@@ -131,7 +137,7 @@ def prepare_with_id(client: Client, order: Json) -> meridian.PreparedRequest[Any
 
 def positions(result: Any) -> Any:
     if isinstance(result, list):
-        return [it if isinstance(it, int) else None for it in result]
+        return [None if isinstance(it, meridian.Error) else it or 0 for it in result]
     if isinstance(result, meridian.Declined):
         raise meridian.DeclinedError(result)
     if isinstance(result, meridian.Rejected | meridian.Expired):
@@ -146,7 +152,15 @@ def run(client: Client, order: Json, unknown: Any) -> Any:
         case "write":
             return client.write(plain(order))
         case "write_many":
-            return positions(client.write_many(map(plain, order["writes"])))
+            writes, regional = map(plain, order["writes"]), order.get("regional", False)
+            return positions(client.write_many(writes, regional=regional))
+        case "token":
+            return client.set_token(order["token"])
+        case "forget":
+            return client.forget_bookmark()
+        case "get_at_once":
+            with ThreadPoolExecutor(len(order["entities"])) as threads:
+                return len([*threads.map(client.get, order["entities"])])
         case "transact":
             steps, pipelined = order["steps"], order["pipelined"]
             done = client.transact(lambda it: run_steps(client, it, steps), pipelined=pipelined)
@@ -188,7 +202,8 @@ def run(client: Client, order: Json, unknown: Any) -> Any:
 
 def main() -> None:
     home, *others = (region.split(",") for region in sys.argv[1:])
-    client, unknown = Client(home, other_regions=others), None
+    token, authority = map(os.environ.get, ["MERIDIAN_TOKEN", "MERIDIAN_CA"])
+    client, unknown = Client(home, other_regions=others, token=token, tls=authority), None
     for order in map(json.loads, sys.stdin):
         began = time.perf_counter()
         try:

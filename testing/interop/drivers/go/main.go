@@ -3,6 +3,8 @@ package main
 
 import (
 	"context"
+	"crypto/tls"
+	"crypto/x509"
 	"encoding/base64"
 	"encoding/json"
 	"errors"
@@ -21,11 +23,12 @@ const errAborted meridian.Code = "aborted"
 var codes = []meridian.Code{
 	errAborted, meridian.ErrContended, meridian.ErrDeclined, meridian.ErrInvalid,
 	meridian.ErrRefused, meridian.ErrTooOld, meridian.ErrUnknown,
+	meridian.ErrForbidden, meridian.ErrUnauthenticated,
 }
 
 type order struct {
 	Do, Entity, Attribute, Bookmark, Prefix string
-	ID, Name                                string
+	ID, Name, Token                         string
 	Sequence                                uint64
 	Timeout                                 float64
 	Set, Where                              map[string]any
@@ -33,6 +36,7 @@ type order struct {
 	Limit                                   int
 	Writes                                  []order
 	Steps                                   [][5]any
+	Regional, Forget                        bool
 	Pipelined, Marks, Values                bool
 	AsOf                                    *int64     `json:"as_of"`
 	AsOfTime                                *time.Time `json:"as_of_time"`
@@ -43,6 +47,8 @@ type driver struct {
 	*meridian.Client
 	// unsettled is the last request whose outcome was unknown, or that was given an id.
 	unsettled *meridian.Request[meridian.Position]
+	// many takes its place, if that was a call of many writes.
+	many *meridian.Request[[]meridian.Written]
 }
 
 func must[T any](result T, err error) T {
@@ -57,7 +63,12 @@ func main() {
 	for _, region := range os.Args[1:] {
 		regions = append(regions, strings.Split(region, ","))
 	}
-	d := driver{Client: must(meridian.New(meridian.Config{Gateways: regions[0], OtherRegions: regions[1:]}))}
+	config := meridian.Config{Gateways: regions[0], OtherRegions: regions[1:], Token: os.Getenv("MERIDIAN_TOKEN")}
+	if config.Token != "" {
+		config.TLS = &tls.Config{RootCAs: x509.NewCertPool()}
+		config.TLS.RootCAs.AppendCertsFromPEM(must(os.ReadFile(os.Getenv("MERIDIAN_CA"))))
+	}
+	d := driver{Client: must(meridian.New(config))}
 	orders := json.NewDecoder(os.Stdin)
 	orders.UseNumber()
 	for it := (order{}); orders.Decode(&it) == nil; it = (order{}) {
@@ -70,7 +81,10 @@ func main() {
 
 func (d *driver) answer(result any, err error) map[string]any {
 	if unknown := new(meridian.UnknownError[meridian.Position]); errors.As(err, &unknown) {
-		d.unsettled = unknown.Request
+		d.unsettled, d.many = unknown.Request, nil
+	}
+	if unknown := new(meridian.UnknownError[[]meridian.Written]); errors.As(err, &unknown) {
+		d.many = unknown.Request
 	}
 	for _, code := range codes {
 		if errors.Is(err, code) {
@@ -96,14 +110,20 @@ func (d *driver) run(it order) (any, error) {
 	case "add":
 		return d.sendWithID(ctx, d.PrepareWriteIf(nil, meridian.Entity(it.Entity).Add(it.Attribute, 1)), it.ID)
 	case "write_many":
-		results, err := d.writeMany(ctx, it)
-		for _, result := range results {
-			positions = append(positions, orNull(result.Position))
-		}
-		return positions, err
+		return positionsOf(d.writeMany(ctx, it))
+	case "token":
+		return nil, d.SetToken(it.Token)
+	case "forget":
+		d.ForgetBookmark()
+		return nil, nil
+	case "get_at_once":
+		return d.getAtOnce(ctx, it.Entities)
 	case "transact":
 		return d.transact(ctx, it)
 	case "settle":
+		if d.many != nil {
+			return positionsOf(d.many.Send(ctx))
+		}
 		return d.unsettled.Send(ctx)
 	case "find_in_stream":
 		found, err := d.unsettled.FindInStream(ctx)
@@ -138,7 +158,7 @@ func (d *driver) sendWithID(ctx context.Context, request *meridian.Request[merid
 	if err != nil {
 		return nil, err
 	}
-	d.unsettled = request.WithID(id)
+	d.unsettled, d.many = request.WithID(id), nil
 	return d.unsettled.Send(ctx)
 }
 
@@ -147,10 +167,39 @@ func (d *driver) writeMany(ctx context.Context, it order) ([]meridian.Written, e
 	for _, write := range it.Writes {
 		updates = append(updates, write.plain())
 	}
-	if it.ID == "" {
-		return d.WriteMany(ctx, updates, meridian.Global)
+	ack := meridian.Global
+	if it.Regional {
+		ack = meridian.Regional
 	}
-	return d.PrepareWriteMany(updates, meridian.Global).WithID(must(meridian.ParseRequestID(it.ID))).Send(ctx)
+	if it.ID == "" {
+		return d.WriteMany(ctx, updates, ack)
+	}
+	d.many = d.PrepareWriteMany(updates, ack).WithID(must(meridian.ParseRequestID(it.ID)))
+	return d.many.Send(ctx)
+}
+
+func positionsOf(results []meridian.Written, err error) ([]any, error) {
+	positions := make([]any, len(results))
+	for at, result := range results {
+		if result.Err == nil {
+			positions[at] = result.Position
+		}
+	}
+	return positions, err
+}
+
+func (d *driver) getAtOnce(ctx context.Context, keys []string) (_ int, err error) {
+	ends := make(chan error)
+	for _, key := range keys {
+		go func() {
+			_, err := d.Get(ctx, key)
+			ends <- err
+		}()
+	}
+	for range keys {
+		err = errors.Join(err, <-ends)
+	}
+	return len(keys), err
 }
 
 // count runs a query to its last page, and says how much it found.
@@ -266,6 +315,9 @@ func (d *driver) snapshot(ctx context.Context, it order) (sizes []int, _ error) 
 		}
 		for _, values := range page.Entities {
 			size += len(values)
+		}
+		if it.Forget {
+			d.ForgetBookmark()
 		}
 		if sizes = append(sizes, size); !page.More {
 			break

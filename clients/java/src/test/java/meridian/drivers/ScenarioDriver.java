@@ -7,6 +7,7 @@ import java.io.IOException;
 import java.io.InputStreamReader;
 import java.io.PrintStream;
 import java.nio.charset.StandardCharsets;
+import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
@@ -18,6 +19,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.OptionalLong;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Function;
 import java.util.stream.Stream;
@@ -95,6 +97,9 @@ public final class ScenarioDriver {
   public static void main(String[] regions) throws IOException {
     MeridianBuilder builder = Meridian.builder(regions[0].split(","));
     Arrays.stream(regions).skip(1).forEach(region -> builder.otherRegion(region.split(",")));
+    if (System.getenv("MERIDIAN_TOKEN") != null) {
+      builder.trust(Path.of(System.getenv("MERIDIAN_CA"))).token(System.getenv("MERIDIAN_TOKEN"));
+    }
     var out = new PrintStream(System.out, true, StandardCharsets.UTF_8);
     try (Meridian client = builder.build();
         var orders = new BufferedReader(new InputStreamReader(System.in, StandardCharsets.UTF_8))) {
@@ -137,10 +142,27 @@ public final class ScenarioDriver {
           id == null ? db.write(update(order)) : send(db.prepareWrite(update(order), id));
       case "write_many" -> {
         List<Update> updates = each(order.get("writes"), ScenarioDriver::update);
-        yield id == null
-            ? db.writeMany(updates, Ack.GLOBAL)
-            : send(db.prepareWriteMany(updates, Ack.GLOBAL, id));
+        Ack ack = order.path("regional").asBoolean() ? Ack.REGIONAL : Ack.GLOBAL;
+        yield id == null ? db.writeMany(updates, ack) : send(db.prepareWriteMany(updates, ack, id));
       }
+      case "token" -> {
+        db.setToken(order.get("token").asText());
+        yield null;
+      }
+      case "forget" -> {
+        db.forgetBookmark();
+        yield null;
+      }
+      case "get_at_once" ->
+          each(
+                  order.get("entities"),
+                  it ->
+                      CompletableFuture.runAsync(
+                          () -> db.get(it.asText()), task -> new Thread(task).start()))
+              .stream()
+              .map(CompletableFuture::join)
+              .toList()
+              .size();
       case "add" -> {
         List<Update> add = List.of(Update.of(key).add(attribute, 1));
         yield id == null ? db.writeIf(List.of(), add) : send(db.prepareWriteIf(List.of(), add, id));
@@ -180,7 +202,7 @@ public final class ScenarioDriver {
                   .map(it -> List.of(it.position(), it.write().removed(), it.write().erased()))
                   .toList());
       case "follow" -> follow(db, key, order);
-      case "snapshot" -> snapshot(db, prefix);
+      case "snapshot" -> snapshot(db, prefix, order.path("forget").asBoolean());
       case "watch" -> watch(db, prefix, order.get("after").asLong(), order.get("through").asLong());
       default -> throw new IllegalArgumentException(order.toString());
     };
@@ -217,7 +239,7 @@ public final class ScenarioDriver {
     return states;
   }
 
-  private static List<Integer> snapshot(Meridian db, String prefix) {
+  private static List<Integer> snapshot(Meridian db, String prefix, boolean forgets) {
     var sizes = new ArrayList<Integer>();
     try (Watch watch = db.watch(Filter.prefix(prefix), Cursor.snapshot())) {
       for (Event event : watch) {
@@ -226,6 +248,9 @@ public final class ScenarioDriver {
           sizes.clear();
         }
         sizes.add(values(page.entities().stream()));
+        if (forgets) {
+          db.forgetBookmark();
+        }
         if (!page.more()) {
           break;
         }
@@ -354,7 +379,9 @@ public final class ScenarioDriver {
     } else if (result instanceof Transacted<?> done) {
       return done.position();
     } else if (result instanceof WriteResult ended) {
-      return ended instanceof WriteResult.Written written ? toJson(written.position()) : null;
+      return ended instanceof WriteResult.Written written
+          ? (Object) written.position().orElse(0)
+          : null;
     } else if (result instanceof OptionalLong position) {
       return position.isPresent() ? position.getAsLong() : null;
     } else if (result instanceof Value.Bytes bytes) {
