@@ -64,7 +64,7 @@ That keeps about 60 lines, and the message that carries them, which a hub of 0.3
 
 0.3.0 refused some times after most clocks had been ahead. Now only the entries that were merged while times stood still are refused. The times during the error are answered by the dates that the quorum agreed on.
 
-An archive's marks are copied by position. A backup or a seeding that stopped between an undated entry and the next dated fold never gets the mark of that fold, if it took no position. That copy refuses times until the next entry.
+An archive's marks are copied by position. A backup or a seeding that stopped between an undated entry and the next dated fold never gets the mark of that fold, if it took no position. That copy refused times until the next entry, which [was fixed later](bugs/copy-misses-a-date-mark.md).
 
 ## Retention
 History must be old both by its time and by log time. An undated entry may be much younger than its time, so it counts as merged at the next dated fold. While times stand still, nothing more expires.

@@ -56,3 +56,12 @@ fn a_marked_fold_adds_no_span_unless_the_date_has_stepped_back() {
     assert_eq!(doubted_after(&[first, (seconds(30), undated), (seconds(40), seconds(40))]), []);
     assert_eq!(doubted_after(&[first, (seconds(10), undated)]), [(Date::ZERO, undated)]);
 }
+
+// Known issue: old-entry-taken-for-undated.
+#[test]
+#[should_panic(expected = "a dated fold passes for undated")]
+fn a_fold_that_release_0_3_dated_is_dated_whatever_its_last_digits() {
+    let time = Date::from_micros(30_099_999);
+    let dates = FoldDates { proposed: time, merged: time, timeline: Date::ZERO };
+    assert_eq!(dates.standing_since(), None, "a dated fold passes for undated");
+}

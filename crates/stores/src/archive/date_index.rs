@@ -5,8 +5,7 @@
 //! of the newest files that are not much larger, so the files are few and a lookup reads one.
 //!
 //! After an [undated](Date::is_undated) mark, no time is answered until the next dated one. So the
-//! first dated fold has a mark even if it took no position, which then repeats the last one. Marks
-//! are copied by position, so a copy may lack that mark, and refuse times until the next entry's.
+//! first dated fold has a mark even if it took no position, which then repeats the last one.
 
 use meridian_model::query::UndatedSpan;
 use meridian_model::{Date, Position, codec};
@@ -150,6 +149,17 @@ impl DateIndex {
     /// Drops the files whose marks are all earlier than `position`.
     pub(super) fn forget_before(&mut self, position: Position) {
         self.0.retain(|file| file.last_position >= position);
+    }
+
+    /// The mark that repeats this position, if an undated span ended there.
+    pub(super) fn span_end_at(
+        &self,
+        blobs: &dyn BlobStore,
+        position: Position,
+    ) -> Result<Option<DateMark>> {
+        let file = self.0.get(self.0.partition_point(|it| it.last_position < position));
+        let marks = file.map_or(Ok(Vec::new()), |file| file.read(blobs))?;
+        Ok(marks.into_iter().filter(|mark| mark.1 == position).nth(1))
     }
 
     /// The marks after `position` in the first file that has any.

@@ -17,6 +17,7 @@ use rand_pcg::Pcg64Mcg;
 use super::blob_store::Upload;
 use super::*;
 use crate::common::{self, first_entity, get_all, restore};
+use crate::replay::Replay;
 use crate::{AnswerError, MemoryDisk, Tuning};
 
 fn spec(tuning: Tuning) -> StoreSpec {
@@ -187,6 +188,35 @@ fn every_time_has_its_position_in_a_few_files_and_in_a_copy_that_was_seeded_in_s
 
 #[test]
 fn an_undated_span_is_refused_until_the_next_dated_fold_wherever_the_archive_restarts() {
+    copy_an_undated_span(|archive, _| {
+        let sibling = open(&MemoryDisk::default()).unwrap();
+        restore(&sibling, &mut *archive.checkpoint().unwrap().unwrap());
+        sibling
+    });
+}
+
+#[test]
+fn an_undated_span_ends_there_in_a_copy_that_is_extended_from_inside_it() {
+    copy_an_undated_span(|archive, earlier| {
+        let rest = archive.checkpoint_after(earlier.applied().position);
+        restore(&earlier, &mut *rest.unwrap().unwrap());
+        earlier
+    });
+}
+
+#[test]
+fn an_undated_span_ends_there_in_an_archive_that_is_replayed() {
+    copy_an_undated_span(|archive, _| {
+        let (new, into) = (open(&MemoryDisk::default()).unwrap(), StoreKind::Archive.into());
+        let mut replay = Replay::new((into, Vec::new()), &[Buckets::ALL], new.blobs.clone());
+        let mut donor = archive.replay_after(Position::ZERO, Buckets::ALL, into).unwrap().unwrap();
+        while !replay.take(&new, &donor.next_chunk().unwrap()).unwrap() {}
+        new
+    });
+}
+
+/// `copy` is given the archive at its end, and a copy of it from when it restarted.
+fn copy_an_undated_span(copy: fn(&Archive, Archive) -> Archive) {
     // The third and fourth folds are undated, and the fifth takes no position.
     let folds = [
         (1_000_000, 1),
@@ -207,7 +237,7 @@ fn an_undated_span_is_refused_until_the_next_dated_fold_wherever_the_archive_res
     ];
     for restart_after in 1..=folds.len() as u64 {
         let disk = MemoryDisk::default();
-        let mut archive = open(&disk).unwrap();
+        let (mut archive, earlier) = (open(&disk).unwrap(), open(&MemoryDisk::default()).unwrap());
         for (fold, (micros, through)) in (1..).zip(folds) {
             let (after, date) = (archive.applied().position, Some(Date::from_micros(micros)));
             let batch =
@@ -216,6 +246,7 @@ fn an_undated_span_is_refused_until_the_next_dated_fold_wherever_the_archive_res
             if fold == restart_after {
                 archive.save().unwrap();
                 archive = open(&disk).unwrap();
+                restore(&earlier, &mut *archive.checkpoint().unwrap().unwrap());
             }
         }
         let check = |archive: &dyn Store| {
@@ -226,9 +257,7 @@ fn an_undated_span_is_refused_until_the_next_dated_fold_wherever_the_archive_res
         };
         check(&archive);
         archive.save().unwrap();
-        let sibling = open(&MemoryDisk::default()).unwrap();
-        restore(&sibling, &mut *archive.checkpoint().unwrap().unwrap());
-        check(&sibling);
+        check(&copy(&archive, earlier));
     }
 }
 

@@ -11,7 +11,7 @@ use std::collections::VecDeque;
 use std::sync::Arc;
 
 use bytes::Bytes;
-use meridian_model::{LogTime, Position, codec};
+use meridian_model::{Edition, Editions, LogTime, Position, codec};
 use meridian_protocol::records::Watermark;
 use serde::{Deserialize, Serialize};
 
@@ -166,7 +166,10 @@ impl ArchiveExport {
         let skipped = Some(skipped).filter(|_| !self.catalog.forgotten.is_uncounted);
         let mut begin = VecDeque::from([ChunkBody::Begin(Some((after, skipped)))]);
         begin.extend(forgotten.map(ChunkBody::Forgotten));
-        Ok(Self { begin, dates: (VecDeque::new(), after), ..self })
+        // The recipient may have stopped before that mark was made. Release 0.3.0 would refuse it.
+        let span_end = self.catalog.dates.span_end_at(&*self.blobs, after)?;
+        let span_end = span_end.filter(|_| Editions::in_force().written >= Edition::THIRD);
+        Ok(Self { begin, dates: (span_end.into_iter().collect(), after), ..self })
     }
 
     /// A chunk's worth of the marks that the next object's watermark covers, or the checkpoint's.

@@ -90,7 +90,8 @@ impl Piece {
             && rows.is_sorted_by(|one, next| (one.0, &one.1.entity) < (next.0, &next.1.entity))
             && rows.iter().all(fits)
             && sources.is_sorted_by_key(|(at, _)| *at)
-            && dates.is_sorted_by(|one, next| one.0 <= next.0 && one.1 < next.1)
+            // The mark that ends an undated span may repeat a position.
+            && dates.is_sorted_by(|one, next| one.0 <= next.0 && one.1 <= next.1)
             && sources.iter().map(|it| it.0).chain(dates.iter().map(|it| it.1)).all(is_inside);
         is_sound.then_some(piece).ok_or(BadCheckpoint)
     }
