@@ -5,6 +5,7 @@ mod bookmarks;
 mod budgets;
 mod closed_region;
 mod denials;
+mod falling_marks;
 mod harness;
 mod heavy;
 mod hedges;

@@ -8,7 +8,9 @@ use meridian_model::api::{
     Ack, At, Call, CallResponse, Code, CopyDigest, Error, Reply, WatchOptions,
 };
 use meridian_model::query::{Cell, Change, ChangeEvent, Digest, EntityState, KeyFilter};
-use meridian_model::{Date, Edition, Key, Origin, Outcome, Position, Selection, StoreKind};
+use meridian_model::{
+    Date, Edition, Key, Origin, Outcome, Position, Selection, StoreKind, WriteTarget,
+};
 use meridian_roles::gateway::CallId;
 
 use super::ids::as_remembered;
@@ -245,6 +247,7 @@ impl Oracle {
             (Code::Invalid, _) => {
                 open.context.invalid
                     || self.is_stopped_by_a_mark(&open.call)
+                    || has_falling_marks(&open.call)
                     || self.may_be_indexed(&open.call, open.context.index, false)
                     || self.covers_a_loss(open.bookmark.as_ref())
                     || self.is_lost_on_a_fork(open)
@@ -516,4 +519,14 @@ fn as_shown(mut outcome: Outcome) -> Outcome {
         conflicts.retain(|it| it.attribute.as_deref() != Some("_meridian/erased"));
     }
     outcome
+}
+
+fn has_falling_marks(call: &Call) -> bool {
+    let Call::Transact { transaction, .. } = call else { return false };
+    let named = transaction.writes.iter().filter(|it| matches!(it.target, WriteTarget::Key(_)));
+    let marked = Vec::from_iter(named.filter_map(|it| Some((&it.target, it.set_as_of?.mark))));
+    let falls = |(nth, (target, mark)): (usize, &(_, _))| {
+        marked[nth..].iter().any(|later| later.0 == *target && later.1 < *mark)
+    };
+    marked.iter().enumerate().any(falls)
 }

@@ -135,6 +135,7 @@ fn validate(
     if let Call::Transact { transaction, .. } = call {
         let mut erasures = transaction.writes.iter().filter_map(|intent| intent.erase);
         erasures.try_for_each(|erase| marks::require_erasable(now, erase, region))?;
+        marks::require_rising(transaction)?;
     }
     if bookmark.cluster != cluster.id() {
         return Err(Error::invalid("the bookmark or page token is from another cluster"));

@@ -2,8 +2,12 @@
 //!
 //! Another gateway, or this one later, may decide otherwise. So no error here is `in_every_send`.
 
+use std::collections::BTreeMap;
+
 use meridian_model::api::Error;
-use meridian_model::{AsOf, Date, Edition, Editions, Erase, Instant};
+use meridian_model::{
+    AsOf, Date, Edition, Editions, Erase, Instant, Transaction, WriteIntent, WriteTarget,
+};
 
 use crate::gateway::region::HomeRegion;
 use crate::gateway::unavailable;
@@ -26,6 +30,23 @@ pub(super) fn require_erasable(
     // A gateway of release 0.3.0 would go on showing the history.
     require_third_edition("erasures", region)?;
     erase.date().map_or(Ok(()), |time| require_not_ahead(now, ("erased_at", time), region))
+}
+
+/// The last mark for an entity counts for all that the transaction writes there. A lower one would let a
+/// late write undo what an earlier one was to protect.
+pub(super) fn require_rising(transaction: &Transaction) -> Result<(), Error> {
+    let mut last = BTreeMap::new();
+    for WriteIntent { target, set_as_of, .. } in &transaction.writes {
+        if let (WriteTarget::Key(key), Some(AsOf { mark, .. })) = (target, set_as_of)
+            && last.insert(key, mark).is_some_and(|earlier| earlier > mark)
+        {
+            return Err(Error::invalid(format!(
+                "a `set_as_of` for {key:?} is lower than an earlier one, and the last marks all that \
+                 the transaction writes there; give that entity one mark"
+            )));
+        }
+    }
+    Ok(())
 }
 
 fn require_third_edition(features: &str, region: &HomeRegion) -> Result<(), Error> {
