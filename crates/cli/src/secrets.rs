@@ -128,7 +128,7 @@ pub(crate) fn run(context: &GlobalArgs, command: SecretsCommand) -> Result<Exit>
             .renew_with_balancers(&added.balancers, &drop_balancer)
             .map(|()| "Give each node its own file from nodes/."),
         SecretsCommand::Revoke { holder } => {
-            open()?.revoke(&holder).map(|()| "Give every node tokens.toml.")
+            revoke(&open()?, &holder).map(|()| "Give every node tokens.toml.")
         }
         SecretsCommand::Rotate => open()?.rotate().map(|()| {
             "Give every node ca.pem and tokens.toml, and every client ca.pem and then a new token. \
@@ -141,6 +141,20 @@ pub(crate) fn run(context: &GlobalArgs, command: SecretsCommand) -> Result<Exit>
     let text = format!("Done, in {}. {next}", secrets.dir().display());
     context.print(&json!({"secrets": secrets.dir(), "next": next}), &text);
     Ok(Exit::Success)
+}
+
+/// The list of holders may lack one that has a token, so any name is revoked.
+fn revoke(authority: &Authority<'_>, holder: &str) -> Result<()> {
+    authority.revoke(holder)?;
+    let holders = authority.holders()?;
+    ensure!(
+        holders.contains(holder),
+        "no token is known to have been made for {holder:?}, so a leaked one may still work. The \
+         holders are: {}. If the name is right, as for a token of an earlier release, it has been \
+         revoked; give every node tokens.toml",
+        Vec::from_iter(holders).join(", ")
+    );
+    Ok(())
 }
 
 async fn confirm(context: &GlobalArgs, secrets: &Secrets) -> Result<Exit> {

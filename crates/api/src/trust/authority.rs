@@ -124,7 +124,19 @@ impl<'a> Authority<'a> {
         let signed = format!("{}.{}", BASE64.encode(TOKEN_HEADER), BASE64.encode(claims));
         let token = format!("{signed}.{}", BASE64.encode(self.token_key.sign(signed.as_bytes())?));
         ensure!(token.len() <= TOKEN_BYTES, "the token would be too long; shorten its prefixes");
+        let mut holders = self.holders()?;
+        if holders.insert(holder.into()) {
+            let lines: String = holders.iter().flat_map(|name| [name, "\n"]).collect();
+            replace(&self.secrets.holders(), &lines, PRIVATE)?;
+        }
         Ok(token.parse()?)
+    }
+
+    /// Those that have been given tokens from this folder. Earlier releases kept no list.
+    pub fn holders(&self) -> Result<BTreeSet<String>> {
+        let path = self.secrets.holders();
+        let text = if path.try_exists()? { read(&path)? } else { String::new() };
+        Ok(text.split_whitespace().map(String::from).collect())
     }
 
     /// Revokes every token that has been made for `holder`. Later ones will work.

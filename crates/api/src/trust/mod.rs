@@ -29,4 +29,4 @@ pub use rights::Rights;
 pub use secrets::Secrets;
 pub use stream::MaybeTlsStream;
 pub use tls::{ClientTls, host_of};
-pub use token::{Claims, Quota, claimed_holder, claimed_quota, unix_seconds};
+pub use token::{Claims, Quota, claimed_holder, claimed_quota, claimed_rights, unix_seconds};

@@ -43,6 +43,11 @@ impl Secrets {
         self.0.join("authority.key")
     }
 
+    /// The holders that have been given tokens, one on each line.
+    pub fn holders(&self) -> PathBuf {
+        self.0.join("holders.txt")
+    }
+
     /// The balancers' names, one on each line, which the operator keeps for the next renewal.
     pub fn balancers(&self) -> PathBuf {
         self.0.join("balancers.txt")

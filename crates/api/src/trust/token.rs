@@ -118,6 +118,11 @@ pub fn claimed_quota(token: &Token) -> Option<Quota> {
     serde_json::from_value(unchecked_claim(token, "quota")?).ok()
 }
 
+/// The rights that a token says it has. Nor is anything checked here.
+pub fn claimed_rights(token: &Token) -> Option<Rights> {
+    serde_json::from_value(unchecked_claim(token, "rights")?).ok()
+}
+
 fn unchecked_claim(token: &Token, name: &str) -> Option<serde_json::Value> {
     let claims = BASE64.decode(token.reveal().split('.').nth(1)?).ok()?;
     Some(serde_json::from_slice::<serde_json::Value>(&claims).ok()?.get_mut(name)?.take())
