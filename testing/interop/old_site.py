@@ -50,7 +50,8 @@ class Site(ExitStack):
             self.is_secure = False
         else:
             text = re.sub(r"^via = .*\n", "", self.file.read_text(), flags=re.MULTILINE)
-            text = re.sub(r'"127\.0\.0\.1:\d+"', lambda _: f'"{own_address()}"', text)
+            # Only the clusters in 127.0.20.0/24 must keep their addresses.
+            text = re.sub(r'"127\.(?!0\.20\.)[\d.]+:\d+"', lambda _: f'"{own_address()}"', text)
             self.file.write_text(text)
             layout = tomllib.loads(text)
             self.regions, self.nodes = layout["regions"], layout["nodes"]

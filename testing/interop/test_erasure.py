@@ -167,7 +167,9 @@ def test_a_list_erases_only_what_the_cluster_lacks_and_a_bad_one_nothing(tmp_pat
         assert "(erased)" in run(node, "history", "new", "--latest").stdout
 
 
-def test_an_export_leaves_out_the_ledger_and_an_import_warns_of_erased_keys(tmp_path: Path) -> None:
+def test_an_export_leaves_out_the_ledger_and_an_import_leaves_out_erased_keys(
+    tmp_path: Path,
+) -> None:
     with Cluster.alone(tmp_path) as node, node.client() as client:
         client.write_many([update(f"person/{n}").set(name="Ada") for n in (7, 8)])
         node.run("export", "--to", tmp_path / "before")

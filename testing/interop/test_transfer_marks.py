@@ -4,6 +4,7 @@ from collections.abc import Iterator
 from pathlib import Path
 from typing import Any
 
+import duckdb
 import pytest
 from meridian import update
 
@@ -37,7 +38,7 @@ def test_an_imported_row_replaces_nothing_newer(node: Cluster) -> None:
     )
     arguments = "import", "scans.csv", "--key=id", "--prefix=s/"
     assert "for --as-of" in failure(node, *arguments, "--as-of=when")
-    complaints = failure(node, *arguments, "--as-of=at")
+    complaints = failure(node, *arguments, "--as-of=at", "--as-of-unit=none")
     assert [line for line in range(9) if f"scans.csv:{line}:" in complaints] == [5, 6, 7]
     assert scanned(node, "s/") == {
         "1": ({"status": "delivered"}, {"status": 2_000_000}),
@@ -56,13 +57,58 @@ def test_an_export_with_marks_imports_to_the_same_marks(node: Cluster) -> None:
     expected = scanned(node, "s/")
     assert expected["2"] == ({}, {"status": 9})
 
-    node.run("export", "--to=marked", "--prefix=s/", "--marks")
+    node.run("export", "--to=marked", "--prefix=s/")
     client.write(update("copy/s/1").set(status="delivered").as_of(6))
     node.run("import", "marked/entities.parquet", "--key=entity", "--prefix=copy/")
     values, marks = expected["1"]
     newer = values | {"status": "delivered"}, marks | {"status": 6}
     assert scanned(node, "copy/s/") == expected | {"1": newer}
 
-    node.run("export", "--to=bare", "--prefix=s/")
+    node.run("export", "--to=bare", "--prefix=s/", "--no-marks")
     node.run("import", "bare/entities.parquet", "--key=entity", "--prefix=bare/")
     assert scanned(node, "bare/s/") == {"1": (values, {}), "3": expected["3"]}
+
+
+@pytest.mark.parametrize(
+    ("edit", "ending", "options"),
+    [
+        ("* EXCLUDE (address)", "parquet", ["--ignore=address"]),
+        ("* RENAME (address AS street)", "parquet", ["--ignore=address", "--ignore=street"]),
+        ("* EXCLUDE (address)", "jsonl", ["--ignore=address"]),
+        ("* REPLACE ('' AS address)", "csv", ["--ignore=address"]),
+    ],
+)
+def test_a_missing_value_is_no_removal(
+    node: Cluster, edit: str, ending: str, options: list[str]
+) -> None:
+    client = node.client()
+    client.write(update("s/1").set(status="pakced", address="kept", note=None).as_of(5))
+    node.run("export", "--to=out", "--prefix=s/", "--marks")
+    client.write(update("s/1").set(note="as old").as_of(5))
+    rows = f"SELECT * REPLACE ('packed' AS status) FROM (SELECT {edit} FROM 'out/*.parquet')"
+    duckdb.sql(f"COPY ({rows}) TO 'edited.{ending}'")
+    arguments = "import", f"edited.{ending}", "--key=entity"
+    assert '"address": it has a mark but no value' in failure(node, *arguments)
+    node.run(*arguments, *options)
+    assert scanned(node, "s/")["1"][0] == {"status": "packed", "address": "kept"}
+
+
+@pytest.mark.parametrize("option", ["--ignore=entity_", "--ignore=entity"])
+def test_nor_is_an_attribute_that_is_ignored_under_either_name(node: Cluster, option: str) -> None:
+    node.client().write(update("s/1").set(entity="kept", status="packed").as_of(5))
+    node.run("export", "--to=out", "--prefix=s/", "--marks")
+    node.run("import", "out/entities.parquet", "--key=entity", option)
+    assert scanned(node, "s/")["1"][0] == {"entity": "kept", "status": "packed"}
+
+
+@pytest.mark.parametrize(("unit", "at"), [("seconds", 1357639200), ("milliseconds", 1357639200000)])
+def test_a_time_in_another_unit_is_refused_until_that_is_named(
+    node: Cluster, unit: str, at: int
+) -> None:
+    arguments = "--key=id", "--prefix=s/", "--as-of=at"
+    Path("monday.csv").write_text("id,status,at\n1,loaded,2013-01-07T10:00:00Z\n2,loaded,7\n")
+    assert "monday.csv:3: " in failure(node, "import", "monday.csv", *arguments)
+    Path("tuesday.csv").write_text(f"id,status,at\n1,delivered,{at}\n")
+    assert f"--as-of-unit {unit}" in failure(node, "import", "tuesday.csv", *arguments)
+    node.run("import", "tuesday.csv", *arguments, f"--as-of-unit={unit}")
+    assert scanned(node, "s/") == {"1": ({"status": "delivered"}, {"status": 1357639200000000})}

@@ -64,6 +64,7 @@ pub struct Watch {
     /// How long the last call took, whether or not its answer arrived.
     last_call: Duration,
     was_refused: bool,
+    is_redacted: bool,
 }
 
 impl Client {
@@ -96,6 +97,7 @@ impl Client {
             next_progress: now,
             last_call,
             was_refused: false,
+            is_redacted: false,
         }
     }
 }
@@ -124,6 +126,11 @@ impl Watch {
     pub fn snapshot_at(mut self, position: Position) -> Self {
         self.cursor.set_snapshot_position(position);
         self
+    }
+
+    /// Whether any page of the snapshot so far was from before a purge, and so may lack erased entities.
+    pub fn is_redacted(&self) -> bool {
+        self.is_redacted
     }
 
     /// Waits for the next event, through failures and refusals however long they last.
@@ -158,7 +165,10 @@ impl Watch {
         let answer = self.client.send(&mut prepared).await;
         (self.last_call, self.was_refused) = (asked.elapsed(), answer.is_err());
         let reply = match answer {
-            Ok(response) => response.reply,
+            Ok(response) => {
+                self.is_redacted |= response.redacted;
+                response.reply
+            }
             Err(error) if error.code.is_refusal() => {
                 self.next_call = Instant::now() + error.retry_after.unwrap_or(RETRY_WAIT);
                 return Ok(());

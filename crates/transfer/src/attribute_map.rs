@@ -14,6 +14,8 @@ use parquet::file::metadata::{FileMetaData, KeyValue};
 pub(crate) const KEY_COLUMN: &str = "entity";
 /// Each of its cells is a JSON object, with the mark of each of the entity's attributes that has one.
 pub(crate) const MARKS_COLUMN: &str = "meridian:marks";
+/// Each of its cells is a JSON array, with the names of those among them that have been removed.
+pub(crate) const REMOVED_COLUMN: &str = "meridian:removed";
 const METADATA_KEY: &str = "meridian.attributes";
 
 #[derive(Default)]

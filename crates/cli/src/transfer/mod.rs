@@ -7,11 +7,13 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::{Context, Result};
-use meridian_api::trust::{claimed_holder, claimed_quota};
+use meridian_api::trust::{claimed_holder, claimed_quota, claimed_rights};
 use meridian_model::api::At;
 use meridian_model::{Key, Position, limits};
 use meridian_transfer::export::{self, ExportOptions, Exported};
-use meridian_transfer::import::{self, DecimalMark, Encoding, ImportCounts, ImportOptions, Resume};
+use meridian_transfer::import::{
+    self, AsOfUnit, DecimalMark, Encoding, ImportCounts, ImportOptions, Resume, Safeguards,
+};
 use serde_json::json;
 use tokio::runtime::Runtime;
 
@@ -36,6 +38,10 @@ pub(crate) struct ImportArgs {
     /// The column that has each row's time or version; a row then replaces nothing newer
     #[arg(long, value_name = "COLUMN")]
     as_of: Option<String>,
+    /// What that column's numbers count from 1970; none keeps them as they are
+    #[arg(long, value_name = "UNIT", requires = "as_of")]
+    #[arg(value_parser = ["seconds", "milliseconds", "none"])]
+    as_of_unit: Option<String>,
     /// Put this before each key
     #[arg(long, value_name = "TEXT", value_parser = syntax::key)]
     prefix: Option<Key>,
@@ -45,6 +51,9 @@ pub(crate) struct ImportArgs {
     /// Keep this CSV column as text, even if it looks like numbers; may be repeated
     #[arg(long, value_name = "COLUMN")]
     text: Vec<String>,
+    /// Let this CSV column be numbers or booleans, though the cluster has it as text; may be repeated
+    #[arg(long, value_name = "COLUMN")]
+    retype: Vec<String>,
     /// Count a CSV cell with this text, such as NA, as empty; may be repeated
     #[arg(long, value_name = "TEXT", allow_negative_numbers = true)]
     null: Vec<String>,
@@ -60,6 +69,9 @@ pub(crate) struct ImportArgs {
     /// Whether quotes in CSV enclose cells, or are text [default: enclose, unless that is in doubt]
     #[arg(long, value_name = "ROLE", value_parser = ["enclose", "text"])]
     quotes: Option<String>,
+    /// Write the rows of keys that have been erased, which are otherwise left out
+    #[arg(long)]
+    write_erased: bool,
     /// Begin again, instead of going on from where the same import stopped
     #[arg(long)]
     restart: bool,
@@ -82,9 +94,15 @@ pub(crate) struct ExportArgs {
     /// Only the entities whose keys start with this
     #[arg(long, value_name = "TEXT", value_parser = syntax::key)]
     prefix: Option<Key>,
-    /// Keep the marks of writes with an as_of, in a column that import understands
+    /// Keep the marks of writes with an as_of, in columns that import understands [default]
     #[arg(long)]
     marks: bool,
+    /// Leave the marks out, so that a late write would replace any value in a copy
+    #[arg(long, conflicts_with = "marks")]
+    no_marks: bool,
+    /// Allow a position from before a purge, which lacks the entities that were erased later
+    #[arg(long)]
+    redacted: bool,
     #[command(flatten)]
     connection: ConnectionArgs,
 }
@@ -124,12 +142,21 @@ pub(crate) fn import(context: &GlobalArgs, args: ImportArgs) -> Result<Exit> {
         header_line,
         quotes,
         as_of: args.as_of,
+        as_of_unit: args.as_of_unit.map(|unit| match &*unit {
+            "seconds" => AsOfUnit::Seconds,
+            "milliseconds" => AsOfUnit::Milliseconds,
+            _ => AsOfUnit::None,
+        }),
     };
     let folder = args.progress_dir.or_else(state_folder);
     let folder = folder.context("there is no home folder; pass --progress-dir")?;
     let (cluster, progress) = (context.load_cluster()?, Arc::new(TransferProgress::new()));
     let holder = cluster.credentials().and_then(|it| claimed_holder(&it.token));
     let ids_kib = cluster.credentials().and_then(|it| claimed_quota(&it.token)?.ids_kib);
+    let rights = cluster.credentials().and_then(|it| claimed_rights(&it.token));
+    let writable = rights.filter(|it| !it.admin).map_or(vec![Key::default()], |it| it.write);
+    let safeguards =
+        Safeguards { writable, writes_erased: args.write_erased, retyped: args.retype };
     let resume = Resume { folder, restart, ids_kib, holder: holder.map(|it| it.to_string()) };
     let imported = runtime()?.block_on(async {
         let open = args.connection.open_region(&cluster, &options.prefix).await?;
@@ -137,8 +164,14 @@ pub(crate) fn import(context: &GlobalArgs, args: ImportArgs) -> Result<Exit> {
             let connection = args.connection.in_region(&cluster, region.or(open));
             Ok(connection.client(&cluster, CALL_TIMEOUT, true)?.0)
         };
-        import::import(connect, cluster.attributes().clone(), options, resume, progress.clone())
-            .await
+        import::import(
+            connect,
+            cluster.attributes().clone(),
+            (options, safeguards),
+            resume,
+            progress.clone(),
+        )
+        .await
     });
     let first_bad_rows = progress.finish();
     let imported = imported?;
@@ -153,8 +186,9 @@ pub(crate) fn import(context: &GlobalArgs, args: ImportArgs) -> Result<Exit> {
         text += &format!("\n{empty_rows} rows had only a key, and wrote nothing");
     }
     if erased_rows > 0 {
-        text +=
-            &format!("\n{erased_rows} rows wrote entities that had been erased; erase those again");
+        text += &format!(
+            "\n{erased_rows} rows were left out, since their keys have been erased; see --write-erased"
+        );
     }
     if bad_rows > 0 {
         text += &format!("\n{bad_rows} bad rows were left out");
@@ -164,7 +198,7 @@ pub(crate) fn import(context: &GlobalArgs, args: ImportArgs) -> Result<Exit> {
     json["first_bad_rows"] = json!(first_bad_rows);
     context.print(&json, &text);
     if !crate::output::is_lost() {
-        imported.forget_progress()?;
+        imported.close()?;
     }
     Ok(if bad_rows > 0 { Exit::Error } else { Exit::Success })
 }
@@ -175,7 +209,13 @@ pub(crate) fn export(context: &GlobalArgs, args: ExportArgs) -> Result<Exit> {
     }
     let at = args.at.map_or(At::Latest, |position| At::Exactly(Position(position)));
     let prefix = args.prefix.unwrap_or_default();
-    let options = ExportOptions { folder: args.to, prefix, at, marks: args.marks };
+    let options = ExportOptions {
+        folder: args.to,
+        prefix,
+        at,
+        marks: !args.no_marks,
+        redacted: args.redacted,
+    };
     let (cluster, progress) = (context.load_cluster()?, Arc::new(TransferProgress::new()));
     let exported = runtime()?.block_on(async {
         let (client, _) = args.connection.client(&cluster, CALL_TIMEOUT, false)?;

@@ -13,7 +13,7 @@ use itertools::Itertools;
 use meridian_model::{Name, ValueRef};
 
 use crate::Observer;
-use crate::attribute_map::{KEY_COLUMN, MARKS_COLUMN};
+use crate::attribute_map::KEY_COLUMN;
 
 /// Parquet's writers and readers take memory for every column of every row group.
 const MOST_ATTRIBUTES: usize = 10_000;
@@ -79,7 +79,6 @@ pub(super) struct Census {
     attributes: IndexMap<Name, SeenTypes, RandomState>,
     pub entities: u64,
     pub values: u64,
-    pub marks: u64,
     /// Entities of the ledger of erasures, which are not exported.
     pub erasures: u64,
 }
@@ -93,16 +92,15 @@ impl Census {
         Ok(())
     }
 
-    /// Notes that some row has marks to keep.
-    pub(super) fn add_marks_column(&mut self) -> Result<()> {
-        self.seen(MARKS_COLUMN)?.types.insert(ValueType::String);
+    /// Notes that some row has a cell in a column that is no attribute's.
+    pub(super) fn add_own_column(&mut self, name: &str) -> Result<()> {
+        self.seen(name)?.types.insert(ValueType::String);
         Ok(())
     }
 
     pub(super) fn merge(&mut self, other: Self) -> Result<()> {
         self.entities += other.entities;
         self.values += other.values;
-        self.marks += other.marks;
         self.erasures += other.erasures;
         for (attribute, SeenTypes { types, has_long_integer }) in other.attributes {
             let seen = self.seen(&attribute)?;

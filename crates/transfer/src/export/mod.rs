@@ -10,6 +10,7 @@ mod table;
 
 use std::collections::BTreeMap;
 use std::fs::{self, Permissions};
+use std::mem::take;
 use std::os::unix::fs::PermissionsExt;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
@@ -25,7 +26,7 @@ use meridian_storage::volume::{OutputVolume, Volume};
 use self::columns::Census;
 use self::spool::{Spool, SpoolWriter};
 use self::table::TableWriter;
-use crate::attribute_map::MARKS_COLUMN;
+use crate::attribute_map::{MARKS_COLUMN, REMOVED_COLUMN};
 use crate::{Observer, checksum};
 
 const FILE_NAME: &str = "entities.parquet";
@@ -39,6 +40,8 @@ pub struct ExportOptions {
     pub at: At,
     /// Whether to keep the marks, those of removed attributes among them.
     pub marks: bool,
+    /// Whether the position may be one from which a purge has taken erased entities.
+    pub redacted: bool,
 }
 
 pub struct Exported {
@@ -51,7 +54,7 @@ pub struct Exported {
 pub async fn export(
     client: &Client,
     cluster: &Cluster,
-    ExportOptions { folder, prefix, at, marks }: ExportOptions,
+    ExportOptions { folder, prefix, at, marks, redacted }: ExportOptions,
     observer: Arc<dyn Observer>,
 ) -> Result<Exported> {
     let file = folder.join(FILE_NAME);
@@ -68,7 +71,12 @@ pub async fn export(
         let buckets = cluster.shard_buckets(StoreKind::Kv, shard);
         let pages = client.watch(KeyFilter { buckets, ..filter.clone() }, Start::Snapshot);
         let pages = if marks { pages.with_marks() } else { pages };
-        tokio::spawn(scan(pages.snapshot_at(position), marks, folder.clone(), observer.clone()))
+        tokio::spawn(scan(
+            pages.snapshot_at(position),
+            (marks, redacted),
+            folder.clone(),
+            observer.clone(),
+        ))
     });
     let mut scans = stream::iter(scans).buffered(SCANS);
     let (mut census, mut spools) = (Census::default(), Vec::new());
@@ -78,10 +86,6 @@ pub async fn export(
         spools.push(spool);
     }
 
-    if !marks && census.marks > 0 {
-        let lost = census.marks;
-        observer.note(&format!("{lost} values have marks, which only --marks would keep"));
-    }
     if census.erasures > 0 {
         let keys = census.erasures;
         observer.note(&format!(
@@ -96,7 +100,7 @@ pub async fn export(
 
 async fn scan(
     mut pages: meridian_client::Watch,
-    keeps_marks: bool,
+    (keeps_marks, may_be_redacted): (bool, bool),
     folder: PathBuf,
     observer: Arc<dyn Observer>,
 ) -> Result<(Census, Spool)> {
@@ -104,14 +108,24 @@ async fn scan(
     let (mut census, mut spool) =
         (Census::default(), SpoolWriter::new(&folder).with_context(unwritable)?);
     // Of the entity that is being read, which may come in parts.
-    let mut marks = BTreeMap::new();
+    let (mut marks, mut removed, mut begun) = (BTreeMap::new(), Vec::new(), None::<Key>);
     loop {
-        let Event::Snapshot { entities, more, partial, .. } = pages.next().await? else {
+        let Event::Snapshot { position, entities, more, partial } = pages.next().await? else {
             unreachable!("a watch gives its whole snapshot first")
         };
+        ensure!(
+            may_be_redacted || !pages.is_redacted(),
+            "position {position} is redacted: a purge has taken out the entities that were erased \
+             later; to export what is left, pass --redacted"
+        );
+        if let Some(key) = begun.take() {
+            let goes_on = entities.first().is_some_and(|(first, _)| *first == key);
+            ensure!(goes_on, "the gateway gave only a part of {key:?}");
+        }
+        begun = entities.last().filter(|_| partial).map(|(key, _)| key.clone());
         let whole = entities.len().saturating_sub(partial.into());
         for (nth, (key, state)) in entities.iter().enumerate() {
-            let (mut values, is_last, marks_cell) = (Vec::new(), nth < whole, &mut String::new());
+            let (mut values, is_last) = (Vec::new(), nth < whole);
             // No import could write these.
             if key.starts_with(erasure::LEDGER_PREFIX) {
                 census.erasures += u64::from(is_last);
@@ -119,18 +133,27 @@ async fn scan(
             }
             census.entities += u64::from(is_last);
             for (name, _, value, mark) in state.cell_refs() {
-                ensure!(name != MARKS_COLUMN, "{key} has an attribute {name:?}; rename it");
-                if let Some(value) = value {
-                    census.add(name, value)?;
-                    values.push((name, value));
+                let is_free = ![MARKS_COLUMN, REMOVED_COLUMN].contains(&name);
+                ensure!(is_free, "{key} has an attribute {name:?}; rename it");
+                match value {
+                    Some(value) => {
+                        census.add(name, value)?;
+                        values.push((name, value));
+                    }
+                    None => removed.push(name.to_owned()),
                 }
-                census.marks += u64::from(mark.is_some());
                 marks.extend(mark.filter(|_| keeps_marks).map(|mark| (name.to_owned(), mark)));
             }
+            let mut own_cells = Vec::new();
             if is_last && !marks.is_empty() {
-                census.add_marks_column()?;
-                *marks_cell = serde_json::to_string(&std::mem::take(&mut marks))?;
-                values.push((MARKS_COLUMN, ValueRef::String(marks_cell)));
+                own_cells.push((MARKS_COLUMN, serde_json::to_string(&take(&mut marks))?));
+            }
+            if is_last && !removed.is_empty() {
+                own_cells.push((REMOVED_COLUMN, serde_json::to_string(&take(&mut removed))?));
+            }
+            for (column, cell) in &own_cells {
+                census.add_own_column(column)?;
+                values.push((column, ValueRef::String(cell)));
             }
             spool.push(&(key, values, is_last)).with_context(unwritable)?;
         }

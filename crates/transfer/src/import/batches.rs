@@ -14,7 +14,6 @@ use meridian_model::{Attributes, Bucket, Changes, Key, ValueRef, limits};
 use tokio::sync::mpsc;
 
 use super::source::{Row, RowResult};
-use super::{ImportOptions, marks};
 use crate::Observer;
 
 /// Each has one call in flight. Together they fill a round trip between regions, and no more than
@@ -61,6 +60,9 @@ pub(super) struct SizedWrite {
 #[derive(Default)]
 pub(super) struct Batch {
     pub writes: Vec<PlainWrite>,
+    /// The places of those that are not to be sent. They keep their places, since a later run may
+    /// withhold others, and must cut the same batches.
+    pub withheld: Vec<usize>,
     pub size: WriteSize,
     /// The rows whose last write it has.
     pub rows: u64,
@@ -96,12 +98,7 @@ impl Batcher {
     }
 
     /// A row's writes, all valid: one, unless it has several marks or is more than a write may carry.
-    pub(super) fn writes_of(
-        &self,
-        row: Row,
-        options: &ImportOptions,
-    ) -> RowResult<Vec<SizedWrite>> {
-        let parts = marks::split(row, options, &self.attributes)?;
+    pub(super) fn writes_of(&self, parts: Vec<Row>) -> RowResult<Vec<SizedWrite>> {
         parts.into_iter().map(|part| self.writes_of_part(part)).flatten_ok().collect()
     }
 
@@ -134,7 +131,7 @@ impl Batcher {
     }
 
     /// Takes one row's writes. It blocks while their partition's queue is full.
-    pub(super) fn push(&mut self, writes: Vec<SizedWrite>) -> Result<()> {
+    pub(super) fn push(&mut self, writes: Vec<SizedWrite>, is_withheld: bool) -> Result<()> {
         let nth = Bucket::of(&writes[0].write.entity).part(PARTITIONS as u16);
         let partition = &mut self.partitions[usize::from(nth)];
         let skipped = partition.to_skip.min(writes.len() as u64);
@@ -151,6 +148,7 @@ impl Batcher {
             if partition.open.writes.len() < TRANSACTION_WRITES {
                 partition.open.entities.insert(write.entity.clone());
             }
+            partition.open.withheld.extend(is_withheld.then_some(partition.open.writes.len()));
             partition.open.writes.push(write);
         }
         partition.open.rows += 1;

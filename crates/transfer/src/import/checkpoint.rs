@@ -44,6 +44,9 @@ pub(super) struct Progress {
     /// It was begun with `--restart`.
     #[serde(default)]
     is_restarted: bool,
+    /// Every good row is written. It is kept since some were bad, and a job may run it again.
+    #[serde(default)]
+    pub is_finished: bool,
     /// The most writes in a call. A later run must cut the same batches.
     pub call_writes: usize,
     /// How many of each partition's writes are acked.
@@ -60,7 +63,7 @@ pub(super) struct Attempt {
     /// The `client` of its ids.
     pub name: Key,
     pub stamp: Stamp,
-    /// The writes that it leaves out, since earlier attempts made them, by their places in the batch.
+    /// The writes that it leaves out, as made already or withheld, by their places in the batch.
     pub made: Vec<usize>,
 }
 
@@ -83,8 +86,9 @@ impl Checkpoint {
         now: &Bookmark,
     ) -> Result<Self> {
         let options = ImportOptions { files: Vec::new(), ..options.clone() };
-        // An import with no `as_of` keeps the name that 0.3.0 gave its progress.
-        let described = format!("{:?}", (options, versions)).replace(", as_of: None", "");
+        // An import without the newer options keeps the name that earlier releases gave its progress.
+        let described = format!("{:?}", (options, versions));
+        let described = described.replace(", as_of: None", "").replace(", as_of_unit: None", "");
         let hash = codec::fingerprint(&described);
         let stem = format!("import-{hash:016x}-");
         let path = resume.folder.join(format!("{stem}{}.json", now.cluster.0));
@@ -99,6 +103,7 @@ impl Checkpoint {
             release: RELEASE.into(),
             holder: resume.holder.clone(),
             is_restarted: resume.restart,
+            is_finished: false,
             call_writes: call_writes(resume.ids_kib),
             acked: [0; PARTITIONS],
             bookmark: now.clone(),
@@ -172,6 +177,11 @@ impl Checkpoint {
         Ok(())
     }
 
+    pub(super) fn finish(&self) -> Result<()> {
+        self.progress.lock().expect("no holder panics").is_finished = true;
+        self.write().with_context(|| format!("cannot write {}", self.path.display()))
+    }
+
     pub(super) fn remove(&self) -> Result<()> {
         fs::remove_file(&self.path)
             .and_then(|()| fs::remove_file(self.path.with_extension("lock")))
@@ -189,9 +199,13 @@ fn state_of(progress: &Path) -> Option<String> {
     Some(format!("{:016x}", codec::fingerprint(&fs::read(progress).ok()?)))
 }
 
+fn saved_at(path: &Path) -> Option<Progress> {
+    serde_json::from_slice(&fs::read(path).ok()?).ok()
+}
+
 /// A `--restart` that is given twice may only have been left in a command that is run again.
 fn check_restart_is_new(path: &Path, resume: &Resume, now: &Bookmark) -> Result<()> {
-    let earlier = fs::read(path).ok().and_then(|it| serde_json::from_slice::<Progress>(&it).ok());
+    let earlier = saved_at(path).filter(|it| !it.is_finished);
     let could_go_on = |it: &Progress| it.check_resumable_by(&resume.holder, now).is_ok();
     ensure!(
         !earlier.is_some_and(|it| it.is_restarted && it.has_begun() && could_go_on(&it)),
@@ -206,6 +220,7 @@ fn check_restart_is_new(path: &Path, resume: &Resume, now: &Bookmark) -> Result<
 fn check_none_is_unfinished(own: &Path, stem: &str) -> Result<()> {
     let overruled = fs::read_to_string(own.with_extension(OVERRULED)).unwrap_or_default();
     let is_overruled = |path: &Path| state_of(path).is_some_and(|it| overruled.contains(&it));
+    let is_finished = |path: &Path| saved_at(path).is_some_and(|it| it.is_finished);
     for entry in fs::read_dir(own.parent().expect("it is in a folder"))? {
         let path = entry?.path();
         let name = path.file_name().unwrap_or_default().to_string_lossy();
@@ -217,7 +232,7 @@ fn check_none_is_unfinished(own: &Path, stem: &str) -> Result<()> {
              release, or if it has been given up, delete {}; {RESTART_ADVICE}",
             path.display()
         );
-        if !is_progress(&path, stem) || is_overruled(&path) {
+        if !is_progress(&path, stem) || is_overruled(&path) || is_finished(&path) {
             continue;
         }
         // One file may go to two clusters at once.

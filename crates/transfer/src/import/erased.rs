@@ -1,10 +1,12 @@
-//! Notices the rows of entities that have been erased. An old file may bring back what somebody asked
-//! to have forgotten; but a key may also be used again, so such rows are still written.
+//! Finds the rows of entities that have been erased. An old file would bring back what somebody asked
+//! to have forgotten, so they are left out unless the user says that the keys are in use again.
 
 use std::path::Path;
 
+use anyhow::{Context, Result};
 use foldhash::HashSet;
 use meridian_client::{Client, Error};
+use meridian_model::api::At;
 use meridian_model::{Key, limits};
 
 use crate::Observer;
@@ -19,32 +21,36 @@ pub(super) struct ErasedKeys {
 }
 
 impl ErasedKeys {
-    /// A token that may only write can still import, so a failure is only a warning.
-    pub(super) async fn fetch(client: &Client, prefix: &str, observer: &dyn Observer) -> Self {
+    pub(super) async fn fetch(client: &Client, prefixes: &[Key]) -> Result<Self> {
         let mut erased = Self::default();
-        let client = client.with_timeout(limits::DEFAULT_TIMEOUT);
-        let mut pages = client.erasures(prefix).limit(limits::PAGE);
         let fetched: Result<(), Error> = async {
-            while let Some(page) = pages.next().await? {
-                erased.keys.extend(page.items.into_iter().map(|erasure| erasure.entity));
+            for prefix in prefixes {
+                let mut pages = client.erasures(prefix.clone()).at(At::Latest).limit(limits::PAGE);
+                while let Some(page) = pages.next().await? {
+                    erased.keys.extend(page.items.into_iter().map(|erasure| erasure.entity));
+                }
             }
             Ok(())
         }
         .await;
-        if let Err(why) = fetched {
-            observer.note(&format!("cannot tell whether these keys have been erased: {why}"));
-        }
-        erased
+        fetched.map(|()| erased).context(
+            "cannot tell which of these keys have been erased, so nothing was written; a token must \
+             be able to read or erase the keys, unless you pass --write-erased",
+        )
     }
 
-    pub(super) fn find(&self, key: &str) -> Option<Key> {
-        self.keys.get(key).cloned()
-    }
-
-    pub(super) fn warn(&mut self, key: &Key, (file, line): (&Path, u64), observer: &dyn Observer) {
-        if self.named.len() < NAMED_KEYS && self.named.insert(key.clone()) {
+    /// Whether this row is to be left out. If so, the user is told.
+    pub(super) fn withholds(
+        &mut self,
+        key: &Key,
+        (file, line): (&Path, u64),
+        observer: &dyn Observer,
+    ) -> bool {
+        let is_erased = self.keys.contains(key);
+        if is_erased && self.named.len() < NAMED_KEYS && self.named.insert(key.clone()) {
             let file = file.display();
-            observer.note(&format!("{key:?} has been erased, and {file}:{line} writes it again"));
+            observer.note(&format!("{key:?} has been erased, so {file}:{line} is left out"));
         }
+        is_erased
     }
 }

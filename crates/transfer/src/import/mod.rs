@@ -15,6 +15,7 @@ mod marks;
 mod parquet;
 mod sender;
 mod source;
+mod stored_types;
 #[cfg(test)]
 mod tests;
 mod text;
@@ -29,7 +30,7 @@ pub use encoding_rs::Encoding;
 use foldhash::HashSet;
 use meridian_client::Client;
 use meridian_model::api::Call;
-use meridian_model::{Attributes, Bookmark, Region};
+use meridian_model::{Attributes, Bookmark, Key, Region};
 use serde::Serialize;
 use tokio::sync::mpsc;
 use tokio::task::{JoinSet, spawn_blocking};
@@ -38,9 +39,10 @@ use xxhash_rust::xxh3::xxh3_64;
 use self::batches::Batcher;
 use self::checkpoint::Checkpoint;
 use self::erased::ErasedKeys;
-pub use self::marks::parse_as_of;
+use self::marks::Marker;
+pub use self::marks::{AsOfUnit, parse_as_of};
 use self::sender::Sender;
-use self::source::Source;
+use self::source::{Findings, Source};
 pub use self::types::DecimalMark;
 use crate::Observer;
 
@@ -70,6 +72,29 @@ pub struct ImportOptions {
     pub quotes: Option<bool>,
     /// The column that has each row's `as_of`. It is not an attribute.
     pub as_of: Option<String>,
+    /// By default, a number there is refused if it may be a time in another unit than a mark's.
+    pub as_of_unit: Option<AsOfUnit>,
+}
+
+/// What an import checks in the cluster before it writes. None of it changes the order of its writes.
+pub struct Safeguards {
+    /// The prefixes of the keys that the clients' token may write.
+    pub writable: Vec<Key>,
+    /// Write the rows of keys that have been erased.
+    pub writes_erased: bool,
+    /// Columns that may take another type than the cluster has for them.
+    pub retyped: Vec<String>,
+}
+
+impl Safeguards {
+    /// Between them, these cover every key that begins with `prefix` and can be written.
+    fn prefixes(&self, prefix: &str) -> Vec<Key> {
+        let narrower = |it: &Key| match it.starts_with(prefix) {
+            true => Some(it.clone()),
+            false => prefix.starts_with(&**it).then(|| prefix.into()),
+        };
+        self.writable.iter().filter_map(narrower).collect()
+    }
 }
 
 /// Where an import keeps its progress.
@@ -99,7 +124,7 @@ pub struct ImportCounts {
     pub bad_rows: u64,
     /// Rows with nothing but a key. An entity with no attributes does not exist.
     pub empty_rows: u64,
-    /// Those of `rows` whose entities have been erased, and which they have now made again.
+    /// Rows that were left out, since their entities have been erased.
     pub erased_rows: u64,
 }
 
@@ -111,10 +136,11 @@ pub struct Imported {
 }
 
 impl Imported {
-    /// Call it once the user has the result. Until then, the same import writes nothing more.
-    pub fn forget_progress(self) -> Result<()> {
+    /// Call it once the user has the result. Until then, the same import writes nothing more. Nor does
+    /// it afterwards if any row was bad, since a job that fails is often run again.
+    pub fn close(self) -> Result<()> {
         self.checkpoint.overrule_others()?;
-        self.checkpoint.remove()
+        if self.counts.bad_rows > 0 { self.checkpoint.finish() } else { self.checkpoint.remove() }
     }
 }
 
@@ -123,20 +149,29 @@ impl Imported {
 pub async fn import(
     connect: impl Fn(Option<Region>) -> Result<Client>,
     attributes: Attributes,
-    options: ImportOptions,
+    (options, safeguards): (ImportOptions, Safeguards),
     resume: Resume,
     observer: Arc<dyn Observer>,
 ) -> Result<Imported> {
     let mut bookmark = connect(None)?.call(Call::Stamp).await?.bookmark;
     let versions = checkpoint::file_versions(&options)?;
-    let (sources, rows) = source::survey(&options, &*observer)?;
+    let Findings { sources, rows, mut inferred } = source::survey(&options, &*observer)?;
     let checkpoint = Arc::new(Checkpoint::open(&resume, &options, &versions, &bookmark)?);
-    checkpoint.save().await?;
     let start = checkpoint.progress();
-    if start.has_begun() {
+    let (client, prefixes) = (connect(None)?, safeguards.prefixes(&options.prefix));
+    if start.is_finished {
+        observer.note("this import has written its good rows before; --restart writes them again");
+    } else if start.has_begun() {
         observer.note("going on from where this import stopped; --restart begins it again");
+    } else {
+        inferred.retain(|name| !safeguards.retyped.contains(name));
+        stored_types::check(&client, &prefixes, &inferred, &*observer).await?;
     }
-    let erased = ErasedKeys::fetch(&connect(None)?, &options.prefix, &*observer).await;
+    let erased = match safeguards.writes_erased {
+        true => ErasedKeys::default(),
+        false => ErasedKeys::fetch(&client, &prefixes).await?,
+    };
+    checkpoint.save().await?;
     observer.begin("importing", Some(rows));
 
     let (mut senders, mut queues) = (JoinSet::new(), Vec::new());
@@ -152,9 +187,11 @@ pub async fn import(
         queues.push(queue);
     }
     let batcher =
-        Batcher::new(attributes, queues, start.acked, start.call_writes, observer.clone());
+        Batcher::new(attributes.clone(), queues, start.acked, start.call_writes, observer.clone());
     let files = options.clone();
-    let reader = spawn_blocking(move || read(&sources, &files, batcher, erased, &*observer));
+    let reader = spawn_blocking(move || {
+        read(&sources, &files, (Marker::new(&files, attributes), batcher), erased, &*observer)
+    });
     // One that fails stops the reader. The others finish their calls, which leaves less in doubt.
     let sent: Result<()> = senders.join_all().await.into_iter().collect();
     let but = if resume.restart { ", without --restart," } else { "" };
@@ -171,7 +208,7 @@ pub async fn import(
 fn read(
     sources: &[Source],
     options: &ImportOptions,
-    mut batcher: Batcher,
+    (mut marker, mut batcher): (Marker<'_>, Batcher),
     mut erased: ErasedKeys,
     observer: &dyn Observer,
 ) -> Result<ImportCounts> {
@@ -192,17 +229,19 @@ fn read(
                     seen.insert(hash);
                 }
             }
-            let erased_key = row.as_ref().ok().and_then(|row| erased.find(&row.entity));
-            match row.and_then(|row| batcher.writes_of(row, options)) {
+            let is_withheld = (row.as_ref())
+                .is_ok_and(|row| erased.withholds(&row.entity, (&source.path, line), observer));
+            let parts = row.and_then(|row| marker.split(row, source));
+            match parts.and_then(|parts| batcher.writes_of(parts)) {
                 Ok(writes) if writes.is_empty() => counts.empty_rows += 1,
+                Ok(writes) if is_withheld => {
+                    counts.erased_rows += 1;
+                    return batcher.push(writes, true);
+                }
                 Ok(writes) => {
                     counts.rows += 1;
-                    if let Some(key) = erased_key {
-                        counts.erased_rows += 1;
-                        erased.warn(&key, (&source.path, line), observer);
-                    }
                     counts.attributes += writes.iter().map(|it| it.size.names as u64).sum::<u64>();
-                    return batcher.push(writes);
+                    return batcher.push(writes, false);
                 }
                 Err(message) => {
                     counts.bad_rows += 1;

@@ -47,6 +47,7 @@ impl Sender {
                      ({RESTART_ADVICE})"))?;
                 client.bookmark().iter().try_for_each(|it| self.client.join_bookmark(it))?;
             }
+            made = made.into_iter().merge(batch.withheld.iter().copied()).dedup().collect();
             let mut recent = self.client.last_stamp();
             while made.len() < batch.writes.len() {
                 let stamp = match recent.take() {

@@ -16,7 +16,7 @@ use super::text::check_encoding;
 use super::types::{ColumnType, Evidence};
 use super::{ImportOptions, folders, json_lines};
 use crate::Observer;
-use crate::attribute_map::check_has_no_copies;
+use crate::attribute_map::{MARKS_COLUMN, check_has_no_copies};
 
 /// The most of a text file that one row may take.
 pub(super) const ROW_BYTES: usize = 32 << 20;
@@ -35,6 +35,10 @@ pub(super) type RowVisitor<'a> = &'a mut dyn FnMut(u64, RowResult) -> Result<()>
 
 pub(super) struct Source {
     pub path: PathBuf,
+    /// It is just as `export` wrote it.
+    pub is_export: bool,
+    /// The attributes whose columns are ignored, or have the key.
+    pub left_out: Vec<Name>,
     format: FileFormat,
     /// What its folders' names give to every row.
     shared: Vec<(String, Value)>,
@@ -56,11 +60,16 @@ pub(super) struct Survey<'a> {
     notes: IndexSet<String>,
 }
 
-/// The first pass. It also returns how many rows the files have.
-pub(super) fn survey(
-    options: &ImportOptions,
-    observer: &dyn Observer,
-) -> Result<(Vec<Source>, u64)> {
+/// What the first pass has found.
+pub(super) struct Findings {
+    pub sources: Vec<Source>,
+    pub rows: u64,
+    /// The attributes that are not text only because of how their cells look.
+    pub inferred: Vec<String>,
+}
+
+/// The first pass.
+pub(super) fn survey(options: &ImportOptions, observer: &dyn Observer) -> Result<Findings> {
     observer.begin("checking", None);
     let (untyped, notes) = Default::default();
     let mut survey = Survey { options, observer, rows: 0, untyped, notes };
@@ -71,7 +80,9 @@ pub(super) fn survey(
     if let (true, Some(path)) = (columns.is_empty(), options.files.first()) {
         bail!("{}: it is empty", path.display());
     }
-    if let Some(name) = options.ignored.iter().find(|name| !columns.contains(*name)) {
+    // Marks may name an attribute that has no column.
+    let is_unknown = |name: &&String| !columns.contains(*name) && !columns.contains(MARKS_COLUMN);
+    if let Some(name) = options.ignored.iter().find(is_unknown) {
         bail!("no file has a column {name:?} for --ignore; there are {}", listed(&columns));
     }
     if let Some(name) = &options.as_of {
@@ -98,7 +109,11 @@ pub(super) fn survey(
         }
     }
     survey.notes.iter().for_each(|note| observer.note(note));
-    Ok((sources, survey.rows))
+    let is_inferred = |(name, it): &(String, ColumnType)| {
+        *it != ColumnType::Text && options.as_of.as_ref() != Some(name)
+    };
+    let inferred = types.into_iter().filter(is_inferred).map(|(name, _)| name).collect();
+    Ok(Findings { sources, rows: survey.rows, inferred })
 }
 
 impl Survey<'_> {
@@ -125,6 +140,8 @@ impl Survey<'_> {
         {
             self.note(format!("{}: {note}", path.display()));
         }
+        let named = options.ignored.iter().chain([&options.key]);
+        let (mut is_export, mut left_out) = (false, Vec::from_iter(named.map(Name::from)));
         let (format, own) = match &*ending {
             "csv" | "tsv" | "txt" => {
                 let file = CsvFile::survey(path, self)?;
@@ -133,12 +150,14 @@ impl Survey<'_> {
             }
             "jsonl" | "ndjson" | "json" => {
                 let named = options.ignored.iter().chain(&options.as_of);
-                let sought = named.chain(in_folders.iter().map(|it| &it.0));
+                let marks = (!options.ignored.is_empty()).then(|| MARKS_COLUMN.to_owned());
+                let sought = named.chain(in_folders.iter().map(|it| &it.0)).chain(&marks);
                 (FileFormat::JsonLines, json_lines::survey(path, sought.collect(), self)?)
             }
             "parquet" => {
                 let file = ParquetFile::survey(path, self)?;
-                if file.is_export {
+                (is_export, left_out) = (file.is_export, file.left_out);
+                if is_export {
                     in_folders.clear();
                 }
                 (FileFormat::Parquet, file.names)
@@ -169,7 +188,7 @@ impl Survey<'_> {
         if !options.nulls.is_empty() && !matches!(format, FileFormat::Csv(_)) {
             self.note("in JSON Lines and Parquet, --null applies only to the key".into());
         }
-        Ok(Source { path: path.into(), format, shared })
+        Ok(Source { path: path.into(), is_export, left_out, format, shared })
     }
 
     /// An option that no file has a use for was probably meant for other files.
@@ -287,10 +306,15 @@ impl ImportOptions {
             None => "",
             Some(_) => return Err(in_column(&self.key, NOT_A_KEY)),
         };
-        let most = limits::KEY_BYTES;
         if text.trim().is_empty() || self.is_null(text) {
-            Err(in_column(&self.key, "the key is missing"))
-        } else if self.prefix.len() + text.len() > most {
+            return Err(in_column(&self.key, "the key is missing"));
+        }
+        self.prefixed(text)
+    }
+
+    pub(super) fn prefixed(&self, text: &str) -> RowResult<Key> {
+        let most = limits::KEY_BYTES;
+        if self.prefix.len() + text.len() > most {
             Err(in_column(&self.key, format!("the key is over {most} bytes")))
         } else {
             Ok(Key::from(&*self.prefix) + text)

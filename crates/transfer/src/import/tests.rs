@@ -32,7 +32,7 @@ fn read_with(options: ImportOptions, files: &[(&str, &[u8])]) -> Vec<String> {
     let mut lines = transcript.0.into_inner().unwrap();
     match surveyed {
         Err(error) => lines.push(format!("{error:#}")),
-        Ok((sources, rows)) => {
+        Ok(source::Findings { sources, rows, .. }) => {
             let notes = lines.len();
             let mut visit = |line, row: source::RowResult| {
                 lines.push(row.map_or_else(
@@ -176,6 +176,7 @@ fn a_column_has_the_same_type_in_every_file_and_options_overrule_it() {
         read_with(ImportOptions::default(), &files),
         [
             r#"note: column "n" is kept as text, since b.csv:2 has "NA""#,
+            r#"note: column "v" is read as numbers; a.csv:2 has "1.10", and if its last 0 matters, see --text"#,
             r#"a n=String("1") v=Float(1.1)"#,
             r#"b n=String("NA")"#,
         ]

@@ -60,6 +60,8 @@ pub(super) struct Evidence {
     grouped: Option<String>,
     /// One such as `192.168.178.101`, which does not count as `grouped`.
     address: Option<String>,
+    /// One such as `8471.30`, whose last digit a number does not keep.
+    padded: Option<String>,
     /// Some cell is like `12,5` or `1.234,50`.
     has_decimal_comma: bool,
 }
@@ -90,6 +92,9 @@ impl Evidence {
             let first = if is_address { &mut self.address } else { &mut self.grouped };
             first.get_or_insert_with(&describe);
         }
+        if matches!(shape, Shape::Decimal { .. }) && is_padded(cell) {
+            self.padded.get_or_insert_with(&describe);
+        }
         if !cell.is_empty() && self.first(shape).is_none() {
             self.shapes.push((shape, describe()));
         }
@@ -116,6 +121,7 @@ impl Evidence {
             }
         }
         self.grouped = self.grouped.take().or(file.grouped);
+        self.padded = self.padded.take().or(file.padded);
         self.address = self.address.take().or(file.address);
         self.has_decimal_comma |= file.has_decimal_comma;
         for (shape, cell) in file.shapes {
@@ -140,6 +146,9 @@ impl Evidence {
                 Some("is read with decimal commas; see --text".into())
             }
             (ColumnType::Text, _) => None,
+            (ColumnType::Float(_), _) if let (Some(cell), None) = (&self.padded, &self.grouped) => {
+                Some(format!("is read as numbers; {cell}, and if its last 0 matters, see --text"))
+            }
             _ => self.grouped.as_ref().map(|cell| {
                 format!(
                     "is read with marks for thousands; {cell}, and if that is wrong, see --text"
@@ -205,6 +214,12 @@ fn has_decimal_comma(cell: &str) -> bool {
     (amount.contains(',') || amount.matches('.').count() == 2)
         && is_number(DecimalMark::Comma)
         && !is_number(DecimalMark::Point)
+}
+
+/// Whether a decimal number ends in a zero that printing it would not give back.
+fn is_padded(cell: &str) -> bool {
+    let fraction = cell.rsplit(['.', ',']).next().unwrap_or_default();
+    fraction.len() > 1 && fraction.ends_with('0') && split_digits(fraction).1.is_empty()
 }
 
 fn without_odd_sign(cell: &str) -> Option<&str> {

@@ -14,7 +14,7 @@ use std::path::Path;
 
 use anyhow::{Context, Result, anyhow, bail, ensure};
 use itertools::Itertools;
-use meridian_model::Value;
+use meridian_model::{Name, Value, ValueRef};
 use parquet::file::reader::{FileReader, SerializedFileReader};
 
 use self::cells::{Cell, cells};
@@ -37,12 +37,15 @@ pub(super) struct ParquetFile {
     index: Option<(RangeIndex, ColumnUse)>,
     /// The name of a column that is left out, since it only numbers the rows.
     row_numbers: Option<String>,
+    is_export: bool,
 }
 
 pub(super) struct Surveyed {
     /// Of its columns, and of the attributes that they stand for.
     pub names: Vec<String>,
     pub is_export: bool,
+    /// See [`Source::left_out`](super::source::Source::left_out).
+    pub left_out: Vec<Name>,
 }
 
 struct UsedColumn {
@@ -119,8 +122,8 @@ impl ParquetFile {
         let parts = columns.iter().enumerate().flat_map(|(nth, it)| {
             std::iter::once(None).chain((0..it.copies.len()).map(Some)).map(move |copy| (nth, copy))
         });
-        let parts = parts.collect();
-        Ok(Self { reader, attributes, columns, parts, index: index.zip(usage), row_numbers })
+        let (parts, index, is_export) = (parts.collect(), index.zip(usage), is_export(metadata));
+        Ok(Self { reader, attributes, columns, parts, index, row_numbers, is_export })
     }
 
     fn check(&self, survey: &mut Survey<'_>) -> Result<Surveyed> {
@@ -168,7 +171,12 @@ impl ParquetFile {
             ));
         }
         let names = names.chain(index.iter().map(|it| &*it.name));
-        Ok(Surveyed { names: names.map(String::from).collect(), is_export: is_export(metadata) })
+        // An attribute with the name of the key's column has another of its own.
+        let key = Some(&options.key).filter(|it| *it != KEY_COLUMN);
+        let columns = options.ignored.iter().chain(key).filter(|it| !self.attributes.is_copy(it));
+        let left_out = columns.map(|it| self.attributes.of(it).into()).collect();
+        let names = names.map(String::from).collect();
+        Ok(Surveyed { names, is_export: self.is_export, left_out })
     }
 
     pub(super) fn read(&self, options: &ImportOptions, visit: RowVisitor<'_>) -> Result<()> {
@@ -251,6 +259,13 @@ impl ParquetFile {
             }
         }
         let changes = values.iter().map(|(name, value)| (name, Some(value.as_ref()))).collect();
-        Ok(Row { entity: options.entity(key.as_ref().map(Value::as_ref))?, changes })
+        let entity = match key.as_ref().map(Value::as_ref) {
+            // However blank it looks, it is some entity's key.
+            Some(ValueRef::String(key)) if self.is_export && options.key == KEY_COLUMN => {
+                options.prefixed(key)
+            }
+            key => options.entity(key),
+        };
+        Ok(Row { entity: entity?, changes })
     }
 }
