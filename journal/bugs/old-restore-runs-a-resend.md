@@ -23,3 +23,13 @@ The same fault had a second cause. Writes from before 0.2.0 were archived withou
 **Not changed.** A position that the source had skipped or lost is answered, with this log's true state at that position. And a cluster that 0.3.0 restored from a history that began before 0.2.0 keeps the names that 0.3.0 found.
 
 **Tests.** `test_a_cluster_that_release_0_2_0_restored_runs_no_resend_again`, in `testing/interop/test_unchecked_histories.py`; and `no_id_runs_again_if_a_write_was_archived_without_its_id`, in `crates/stores/src/archive/backup/tests.rs`.
+
+## The rest of it
+Both things that were not changed are now refused.
+
+- A log of 0.2.0 or later leaps as it is founded, so its first gap begins at position 1, or at 2 after an import. A former log that begins otherwise is of an older history, and may lack names. Only an older history of exactly one entry still passes for a newer one.
+- An empty former log cannot say which positions were skipped, so every position before the restored one is `invalid` there. The state and the histories are still read, from that position on.
+
+**Cost.** Such a cluster must be backed up and restored again to be read at its source's earlier positions. That includes one that 0.3.0 restored from the archives of a build before the first release, whose former log is empty too.
+
+**Tests.** `any_id_may_have_run_in_a_history_that_began_with_no_leap`, in `crates/model/src/former_log.rs`; and `no_position_is_answered_that_a_restore_with_no_former_log_may_have_skipped`, in `crates/roles/tests/gateway/restored.rs`.

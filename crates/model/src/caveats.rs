@@ -31,7 +31,7 @@ pub struct Caveats {
     pub doubtful_times: DateSpans,
     /// The entry of each restore in its history. The position just before one was skipped.
     pub restores: BTreeSet<Position>,
-    /// Its history lacks the values that were erased through this position.
+    /// The history that it was restored with lacks the values that were erased through this position.
     #[serde(default, skip_serializing_if = "Position::is_zero")]
     pub purged_through: Position,
 }

@@ -94,10 +94,15 @@ impl FormerLog {
         Some(*sequence) <= highest || (self.may_lack_names() && own.is_none())
     }
 
-    /// A restore by release 0.2.0 left no former log, and a hub gives an empty one for that. A history
-    /// whose ids were recorded always has a gap, since its log leapt when it was founded.
+    /// A history whose ids were all recorded begins with a gap, after any import, since its log leapt when
+    /// it was founded. Release 0.3.0 did not notice that an older history lacks them.
     pub fn may_lack_names(&self) -> bool {
-        self.lacks_names || (self.gaps.is_empty() && self.sequences.is_empty())
+        self.lacks_names || self.gaps.first().is_none_or(|(first, _)| *first > Position(2))
+    }
+
+    /// A restore by release 0.2.0 left no former log, and a hub gives an empty one for that.
+    pub fn may_lack_gaps(&self) -> bool {
+        *self == Self::default()
     }
 }
 
@@ -127,7 +132,7 @@ mod tests {
     #[test]
     fn a_name_that_had_a_token_is_known_without_one_but_not_under_another() {
         let names = ["north:depot", "north:till:4"].map(|it| (FormerLog::hash_of(it), 42));
-        let mut former = FormerLog::new(&[], names.into());
+        let mut former = FormerLog::new(&[Position(1)..Position(9)], names.into());
         let ids = [("depot", 42), ("till:4", 1), ("north:depot", 43), ("south:depot", 1)];
         let ids = ids.map(|(client, sequence)| RequestId { client: client.into(), sequence });
         assert_eq!(ids.each_ref().map(|id| former.may_have_run(id)), [true, true, false, false]);
@@ -141,6 +146,14 @@ mod tests {
         assert!(FormerLog::default().may_have_run(&id));
         let gap = Position(1)..Position(9);
         assert!(!FormerLog::new(&[gap], Vec::new()).may_have_run(&id));
+    }
+
+    #[test]
+    fn any_id_may_have_run_in_a_history_that_began_with_no_leap() {
+        let id = RequestId { client: "depot".into(), sequence: 1 };
+        let (gap, names) =
+            (Position(700)..Position(1 << 40), vec![(FormerLog::hash_of("till"), 4)]);
+        assert!(FormerLog::new(&[gap], names).may_have_run(&id));
     }
 
     #[test]

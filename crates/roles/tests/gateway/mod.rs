@@ -21,6 +21,7 @@ mod pre_reads;
 mod premises;
 mod quotas;
 mod resharding;
+mod restored;
 mod retention;
 mod revocation;
 mod slow_machine;

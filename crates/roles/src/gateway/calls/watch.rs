@@ -69,6 +69,7 @@ impl Watch {
             cx.stores.keep_changes(filter, at);
             return Ok(Some(no_events(at, false, cx)));
         };
+        cx.region.require_unredacted(after)?;
         if cx.stores.await_change(cx.now, cx.call.id, filter, (after, at), view) {
             self.state = State::Quiet { at };
         } else if after >= at {

@@ -10,6 +10,7 @@ use meridian_model::{Caveats, FormerLog, Instant, Position, Restore, StoreKind};
 use meridian_protocol::{Effect, Message, SendTo};
 
 use super::{HomeRegion, Needs};
+use crate::gateway::gone;
 
 /// The answer may be as large as a request.
 const ASK_AGAIN: Duration = Duration::from_secs(1);
@@ -41,14 +42,25 @@ impl HomeRegion {
         let mut caveats = self.view.former_log.get().map(FormerLog::caveats).unwrap_or_default();
         caveats.restores.extend(self.view.restore().map(|restore| restore.at));
         caveats.doubtful_times = self.view.doubtful_times().collect();
-        caveats.purged_through = self.history_purged_through();
         (self.view.date().is_some() && !self.lacks_former_log()).then_some(caveats)
     }
 
-    /// The archive has been purged that far, here or before it was backed up.
+    /// The archive has been purged that far, here or before its history came here.
     fn history_purged_through(&self) -> Position {
-        let former = self.view.former_log.get().and_then(|log| log.purged_through.0);
-        self.cluster().serving(StoreKind::Archive).purged_through.max(former.unwrap_or_default())
+        self.cluster().serving(StoreKind::Archive).purged_through.max(self.inherited_purge())
+    }
+
+    fn inherited_purge(&self) -> Position {
+        self.view.former_log.get().and_then(|log| log.purged_through.0).unwrap_or_default()
+    }
+
+    /// For a search or a watch, which cannot say `redacted`. Stores refuse those before their own set's
+    /// purge, but they do not know that a restored history lacks values.
+    pub(crate) fn require_unredacted(&self, position: Position) -> Result<(), Error> {
+        match self.view.restore().filter(|_| position < self.inherited_purge()) {
+            Some(Restore { at, .. }) => Err(gone(at, self.view.head())),
+            None => Ok(()),
+        }
     }
 
     /// See [`CallResponse::redacted`](meridian_model::api::CallResponse::redacted). The archive that was

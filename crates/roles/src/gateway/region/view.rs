@@ -199,6 +199,14 @@ impl RegionState {
     /// Refuses a position that the log has skipped. Returns whether it is known not to have.
     pub(super) fn has_position(&self, position: Position) -> Result<bool, Error> {
         if let Some(Restore { history, at }) = self.restore().filter(|it| position <= it.at) {
+            let is_inside = Position::ZERO < position && position < history.through;
+            if is_inside && self.former_log.get().is_some_and(|log| log.may_lack_gaps()) {
+                return Err(Error::invalid(format!(
+                    "position {position} may not be in the log: an old release restored this cluster, \
+                     and did not record which positions were skipped; to read there, back it up and \
+                     restore that into a new one"
+                )));
+            }
             let is_skipped = self.former_log.get().is_some_and(|log| log.has_skipped(position));
             let exists = (position <= history.through && !is_skipped) || position == at;
             return if exists { Ok(true) } else { Err(branch::skipped(position)) };

@@ -86,6 +86,7 @@ impl Question for Search {
         snapshot: &Snapshot,
         cx: &mut Context,
     ) -> Result<Merged, Error> {
+        cx.region.require_unredacted(snapshot.at)?;
         let first = match &mut self.asking {
             Asking::Hits { first } => *first,
             Asking::Values { hits, layout, .. } => {
