@@ -589,7 +589,7 @@ components:
               properties: {from: {$ref: "#/components/schemas/Field"}}
         remove: {type: boolean, description: First remove the whole entity.}
         erase: {type: boolean, description: "First remove the whole entity, and hide its history so far. It needs a key and the right to erase, and cannot have a `set_as_of`."}
-        erased_at: {type: string, format: date-time, description: "With `erase`, for a repeat of an erasure that a restore has undone: that erasure's time, which the list of erasures then keeps."}
+        erased_at: {type: string, format: date-time, description: "With `erase`, for an administrator's repeat of an erasure that a restore has undone: that erasure's time, which the list of erasures then keeps."}
         set: {$ref: "#/components/schemas/Changes"}
         add: {type: object, additionalProperties: {type: number}}
         copy: {type: object, additionalProperties: {$ref: "#/components/schemas/Field"}}

@@ -47,7 +47,7 @@ pub fn snapshot(
 
 /// The mark that at most one of a number and a time in RFC 3339 gives.
 pub fn as_of(number: Option<u64>, time: Option<&str>) -> Result<Option<AsOf>, Error> {
-    AsOf::from_fields(number, time.map(str::parse).transpose()?)
+    AsOf::from_fields(number, time.map(meridian_model::Date::parse_exactly).transpose()?)
 }
 
 /// No text is no stamp.

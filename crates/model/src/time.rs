@@ -126,6 +126,18 @@ impl fmt::Display for Date {
 }
 
 /// RFC 3339, with any offset. It is rounded down to a microsecond, and up to 1970.
+impl Date {
+    /// For a time that is to be stored. [`FromStr`] takes any earlier time for the start of 1970.
+    pub fn parse_exactly(text: &str) -> Result<Self, Error> {
+        match DateTime::parse_from_rfc3339(text) {
+            Ok(date) if date.timestamp_micros() < 0 => {
+                Err(Error::invalid(format!("the time {:?} is before 1970", excerpt(text))))
+            }
+            _ => text.parse(),
+        }
+    }
+}
+
 impl FromStr for Date {
     type Err = Error;
 

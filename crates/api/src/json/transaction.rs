@@ -152,7 +152,8 @@ impl TryFrom<IntentJson> for WriteIntent {
         let add = entries(json.add).map(|(name, amount)| (name, Edit::Add(amount.0)));
         let copy = entries(json.copy).map(|(name, field)| (name, Edit::Copy(field.into())));
         let edits = set.chain(add).chain(copy).collect();
-        let erased_at = json.erased_at.as_deref().map(str::parse).transpose()?;
+        let erased_at =
+            json.erased_at.as_deref().map(meridian_model::Date::parse_exactly).transpose()?;
         let erase = Erase::from_fields(json.erase == Some(true), erased_at)?;
         let remove = json.remove == Some(true) || erase.is_some();
         Ok(Self { target: json.entity, remove, edits, set_as_of, erase })

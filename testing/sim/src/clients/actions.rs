@@ -228,6 +228,8 @@ impl SimClient {
     async fn erase(&mut self) {
         let entity = data::entity(&mut self.rng);
         let again = Erase::Again(Date::from_micros(self.rng.within(1..=9)));
+        // Only an administrator may give a date.
+        let again = if self.identity.borrow().token.is_some() { Erase::Now } else { again };
         let erasure =
             WriteIntent::erasure(&*entity, self.rng.pick(&[Erase::Now, Erase::Now, again]));
         let mut transaction = Transaction::default();
