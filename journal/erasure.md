@@ -37,6 +37,8 @@ Neither keeps the late value out of the history and the logs, where a write that
 
 ## Restores
 
+This was the first design, which [lost data and was replaced](erasure-by-position.md).
+
 A restore cannot tell from a backup whether anything was erased later, least of all the first erasure ever. A warning would keep old scripts running, and they would bring entities back with nobody reading it. So the command is refused without `--erasures` or `--no-erasures`.
 
 The erasures are repeated as transactions once the stores are built. Staging them with the history would close the moment in which the entities can be read, but needs invented entries in a restored log.

@@ -51,3 +51,10 @@ The guesses are deleted. A folder that 0.2.0 has written to is never extended, a
 One folder shows nothing: 0.3.0 began it, 0.2.0 extended it after a return to that release, and 0.3.0 then began another run. If that run finished, it had asked the log, and found any join. If it was interrupted, the next run does so. The changelog says to give up any folder that 0.2.0 wrote to.
 
 The tests are `an_old_backup_that_was_extended_from_another_branch_is_refused`, in `crates/stores/src/archive/backup/tests.rs`, and those of `testing/interop/test_old_backups.py`. They replace those named above.
+
+## The last folder
+That folder is now refused too. Release 0.3.0 wrote summaries of version 7, and marked one as verified before its run had asked the log. So a summary of that version needs `--vouch`, unless it has `is_settled`, which only a finished run of this build writes. Such a run may extend the folder, since it finds any join.
+
+**Cost.** Every sound backup of 0.3.0, and of 0.4.0 under edition 2, needs one more run or `--vouch`.
+
+**Tests.** `test_a_backup_of_release_0_3_0_needs_one_more_run_or_a_vouch`, in `testing/interop/test_old_backups.py`; and `test_a_backup_restores_with_its_histories`, in `testing/interop/test_old_changes.py`, on a backup that 0.3.0 made.

@@ -276,7 +276,9 @@ class Drill:
         if is_on_s3:
             self.site.servers["S3"] = old.servers["S3"]
             self.site.env |= {key: it for key, it in old.env.items() if key.startswith("AWS_")}
-        report = self.order("restore", "--no-erasures", "--from", backup)
+        # Only the site of three regions has these.
+        words = "--no-erasures", "--not-transactional=holder,slot,truck"
+        report = self.order("restore", *words, "--from", backup)
         assert report["restored_through"] == position, f"{report}, from a backup of {position}"
         self.check_stores(restored_through=position)
 

@@ -146,7 +146,9 @@ def test_a_restore_indexes_the_attributes_of_the_new_cluster_and_not_the_old(
     assert "entities" in call(old, "search", where={"status": "late"})
     old.run("backup", "--to", backup)
     with Cluster.alone(tmp_path / "new", attributes="--indexed dock") as new:
-        new.run("restore", "--no-erasures", "--from", backup)
+        new.run(
+            "restore", "--no-erasures", "--from", backup, "--not-transactional=slot,truck,holder"
+        )
         assert answers(new) == answers(old)
         assert call(new, "search", where={"dock": "north"})["entities"] == [KEYS[0], KEYS[2]]
         assert call(new, "search", where={"status": "late"})["error"]["code"] == "invalid"

@@ -232,7 +232,7 @@ def test_a_restore_does_not_succeed_while_a_region_takes_the_log_for_empty(tmp_p
 
 
 def test_nor_while_one_gateway_does(tmp_path: Path) -> None:
-    with Cluster.alone(tmp_path / "old") as old:
+    with Cluster.alone(tmp_path / "old", attributes="") as old:
         fill(old)
         old.run("backup", "--to", tmp_path / "backup")
     with ExitStack() as stack:

@@ -60,6 +60,20 @@ def test_an_old_backup_is_not_extended_and_restores_only_with_vouch(
     assert meridian(*restore, "--vouch")["restored_through"] == last
 
 
+def test_a_backup_of_release_0_3_0_needs_one_more_run_or_a_vouch(tmp_path: Path) -> None:
+    summary = tmp_path / "backup/backup.json"
+    with Cluster.alone(tmp_path) as old:
+        write(old, 1)
+        old.run("backup", "--to", summary.parent)
+        backup = json.loads(summary.read_text())["backup"]
+        backup.pop("is_settled", None)
+        checksum = crc32c(7, json.dumps(backup).encode())
+        summary.write_text(json.dumps({"format": 7, "backup": backup, "crc32c": checksum}))
+        assert "--vouch" in refusal("backup", "--check", summary.parent)
+        old.run("backup", "--to", summary.parent)
+    assert "error" not in meridian("backup", "--check", summary.parent)
+
+
 def pass_off_as_edition_1(file: Path, stack: ExitStack) -> Path:
     """Returns a cluster file by which its one node says that it writes edition 1, as 0.2.0 does."""
     api = tomllib.loads(file.read_text())["nodes"][0]["api"]
@@ -83,7 +97,7 @@ def pass_off_as_edition_1(file: Path, stack: ExitStack) -> Path:
 
 def test_no_restore_goes_into_an_edition_that_would_run_a_resend_again(tmp_path: Path) -> None:
     request = {"entity": "a", "set": {"n": 1}, "id": {"client": "depot", "sequence": 1}}
-    with Cluster.alone(tmp_path / "old") as old:
+    with Cluster.alone(tmp_path / "old", attributes="") as old:
         assert "error" not in call(old, "write", **request)
         old.run("backup", "--to", tmp_path / "backup")
     with ExitStack() as stack:

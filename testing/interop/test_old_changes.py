@@ -56,10 +56,11 @@ def test_a_backup_restores_with_its_histories(folder: Path) -> None:
     shutil.rmtree(unpack("backup", folder) / "bare")
     old = json.loads((folder / "answers.json").read_text())
     with Site(BINARY, folder) as site:
-        site.start("--indexed=status,destination,weight,sealed", "--text=description")
+        indexes = "--indexed=status,destination,weight,sealed", "--text=description"
+        site.start(*indexes, "--transactional=holder,slot")
         site.until_healthy()
         checked = site.run("backup", "--check", str(folder / "backup"))
-        needs_vouch = folder.name == "0183e45e"
+        needs_vouch = folder.name in ("0183e45e", "392a65a0")
         assert checked.returncode == int(needs_vouch), checked.stderr
         assert (
             not needs_vouch or "every file matches its checksum" in checked.stdout + checked.stderr

@@ -63,7 +63,8 @@ def test_its_backups_restore_without_what_was_erased(
 ) -> None:
     (folder / "cluster.toml").unlink()
     with Site(BINARY, folder) as site:
-        site.start("--indexed=status,destination,weight,sealed", "--text=description")
+        indexes = "--indexed=status,destination,weight,sealed", "--text=description"
+        site.start(*indexes, "--transactional=holder,slot")
         site.until_healthy()
         source = ["--erasures", str(folder / erasures)] if erasures else ["--no-erasures"]
         done = site.run("restore", "--from", str(folder / f"backup-{backup}"), *source)

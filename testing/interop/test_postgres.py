@@ -420,7 +420,7 @@ def test_a_frozen_server_is_left_for_the_next_in_the_url(small, tables, stack, t
 
 
 def test_a_cluster_is_founded_and_restored_while_its_database_is_down(stack, tmp_path):
-    with Cluster.alone(tmp_path / "old") as old:
+    with Cluster.alone(tmp_path / "old", attributes="") as old:
         old.run("write", "a", "n=1")
         old.run("backup", "--to", tmp_path / "backup")
     nowhere = f"postgresql://nobody@127.0.0.1:{stack.enter_context(Port()).number}/none"

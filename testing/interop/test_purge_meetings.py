@@ -30,9 +30,11 @@ def test_a_purge_waits_for_a_region_that_is_cut_off_whose_backlog_writes_the_ent
             assert "west is down or cut off" in fails(demo, "purge", "--through", "now")
         eventually("it has rejoined", lambda: is_healthy(demo))
         assert erased.files_in(demo.dir)
-        assert demo.run("purge", "--through", "now")["purged"] == 1
+        assert "old values: person/7" in fails(demo, "purge", "--through", "now")
         assert erased.files_in(demo.dir) == set()
-        assert demo.run("erasure", "status")["written_again"] == ["person/7"]
+        (tmp_path / "reused").write_text('{"entity": "person/7"}')
+        status = demo.run("erasure", "status", "--vouch", tmp_path / "reused")
+        assert (status["unpurged"], status["written_again"]) == (0, ["person/7"])
         assert west.read(["person/7"], latest=True)["person/7"] == {"seen": 1}
 
 

@@ -232,7 +232,7 @@ def test_a_restore_names_a_copy_that_does_not_take_the_backup(tmp_path):
 
 
 def test_a_restore_names_the_copies_that_do_not_answer(tmp_path: Path) -> None:
-    with Cluster.alone(tmp_path / "old") as old:
+    with Cluster.alone(tmp_path / "old", attributes="") as old:
         write(old, 1)
         old.run("backup", "--to", tmp_path / "backup")
     with ExitStack() as stack:

@@ -120,6 +120,8 @@ pub async fn back_up(
     });
     // Only a cluster that is known to be current can replace what the last run was told.
     let earlier = last.as_ref().filter(|_| confirmed.is_err()).map(|last| last.caveats.clone());
+    let known = last.as_ref().and_then(|last| last.restored_from);
+    let restored_from = afterwards.restored_from().or(polled.restored_from()).or(known);
     let summary = BackupSummary {
         cluster: cluster.id(),
         log,
@@ -130,6 +132,9 @@ pub async fn back_up(
         attributes: cluster.attributes().clone(),
         mixed_after: None,
         is_verified: true,
+        is_settled: true,
+        is_before_edition_3: false,
+        restored_from,
         caveats: caveats.unwrap_or_default().union(earlier.unwrap_or_default()),
     };
     let summary = Backup::finish(location, summary)?;

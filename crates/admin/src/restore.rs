@@ -1,9 +1,9 @@
 //! Fills an empty cluster from a backup.
 //!
-//! 1. The history is staged on the archive's copies. Until the next step, nothing has changed.
+//! 1. The history is staged on the archive's copies, without any erased value. Until the next step, nothing has changed.
 //! 2. One entry begins the log with it.
 //! 3. The archives adopt what they have staged, and the other stores replay that.
-//! 4. The erasures that the history lacks are made again.
+//! 4. The erasures that the history lacks are made again, which puts them in the ledger.
 //!
 //! Each step is chosen from the cluster's status, so a restore that was interrupted can be run again.
 
@@ -41,6 +41,7 @@ const REQUEST_TIMEOUT: Duration = Duration::from_secs(60);
 const NOTICEABLE_LEAD: Duration = Duration::from_secs(5);
 /// How often it says what it waits for, and the least that it waits for a spare copy to advance.
 const PATIENCE: Duration = Duration::from_secs(30);
+const NOT_EMPTY: &str = "this cluster is not empty, so nothing was changed: restore into a new one";
 
 pub enum RestoreProgress {
     /// So many more bytes have reached the cluster.
@@ -54,7 +55,8 @@ pub enum RestoreProgress {
 type Progress<'a> = &'a (dyn Fn(RestoreProgress) + Sync);
 
 /// Returns once each shard has a copy that has saved the history, no other is advancing, and the cluster
-/// has all of `erasures`. Says how many of those it had to repeat.
+/// has all of `erasures`, whose entities the backup must [leave out](Backup::leave_out). Says how many of
+/// those it had to repeat.
 pub async fn restore(
     cluster: &Arc<Cluster>,
     backup: &Arc<Backup>,
@@ -62,7 +64,7 @@ pub async fn restore(
     progress: Progress<'_>,
 ) -> Result<(Restore, usize)> {
     let polled = until_open(cluster).await?;
-    let (cluster, earlier) = (&polled.cluster, logged(&polled, history)?);
+    let cluster = &polled.cluster;
     polled.adopt_editions()?;
     if cluster.editions().written < Edition::THIRD {
         let advice = "which need edition 3 of the formats; upgrade every node, and run `meridian \
@@ -71,14 +73,41 @@ pub async fn restore(
             !backup.has_marks(history.through),
             "the backup has writes with an `as_of`, {advice}"
         );
-        ensure!(erasures.is_empty(), "there are erasures, {advice}");
+        let has_none = erasures.is_empty() && backup.erasures(history.through)?.is_empty();
+        ensure!(has_none, "there are erasures, {advice}");
     }
-    let stage = async |shard| stage(cluster, backup, (history, shard), progress).await;
+    let client = Client::new(Config::for_cluster(cluster, Region(0)).timeout(REQUEST_TIMEOUT));
+    let erase_again = async || {
+        let erased = client.erase_again(erasures).await;
+        erased.context("the data is restored, but the ledger lacks some erasures: run this again")
+    };
+    if history.through.is_zero() {
+        // The log then begins with the erasures, some of which an earlier run may have made.
+        let is_empty = polled.head().is_zero()
+            || (polled.restored_from().is_none()
+                && !has_writes_after(cluster, Position::ZERO).await?);
+        ensure!(is_empty, NOT_EMPTY);
+        return Ok((Restore { history, at: Position::ZERO }, erase_again().await?));
+    }
+    let earlier = logged(&polled, history)?;
+    let has_other_erasures = earlier.is_some_and(|restore| restore.history != history);
+    if has_other_erasures {
+        progress(RestoreProgress::Note(
+            "warning: this cluster's restore began with other erasures, whose entities stay out of it. \
+             The values of any new ones are in its files until the next purge"
+                .into(),
+        ));
+    }
+    let stage = async |shard| {
+        ensure!(
+            !has_other_erasures,
+            "it needs the backup again: run this with the erasures that the restore began with, or \
+             restore into a new cluster"
+        );
+        stage(cluster, backup, (history, shard), progress).await
+    };
     let restore = match earlier {
         Some(restore) => restore,
-        None if history.through == Position::ZERO => {
-            return Ok((Restore { history, at: Position::ZERO }, 0));
-        }
         None => {
             let staged = for_shards(cluster.shards(StoreKind::Archive), &stage);
             let (_, former) = try_join(staged, former_log(backup, history, progress)).await?;
@@ -86,11 +115,7 @@ pub async fn restore(
         }
     };
     until_built(cluster, restore, stage, progress).await?;
-    let client = Client::new(Config::for_cluster(cluster, Region(0)).timeout(REQUEST_TIMEOUT));
-    let erased = client.erase_again(erasures).await.context(
-        "the data is restored, but some entities that were erased are back. Let nobody use the \
-         cluster, and run this again",
-    )?;
+    let erased = erase_again().await?;
     until_every_gateway_knows(cluster, restore).await?;
     until_most_hubs_know(cluster, restore).await?;
     ensure!(
@@ -200,11 +225,9 @@ async fn until_most_hubs_know(cluster: &Arc<Cluster>, restore: Restore) -> Resul
 /// The entry of an earlier run. It is an error if the log has begun with anything else.
 fn logged(polled: &ClusterStatus, history: RestoredHistory) -> Result<Option<Restore>> {
     let restore = polled.newest_gateway().and_then(|(_, gateway)| gateway.restore);
-    let restore = restore.filter(|restore| restore.history == history);
-    ensure!(
-        restore.is_some() || polled.head() == Position::ZERO,
-        "this cluster is not empty, so nothing was changed: restore into a new one"
-    );
+    let restore = restore
+        .filter(|it| it.history.is_of_same_log(history) && it.history.through == history.through);
+    ensure!(restore.is_some() || polled.head() == Position::ZERO, NOT_EMPTY);
     Ok(restore)
 }
 
@@ -233,6 +256,7 @@ async fn begin_log(
 ) -> Result<Restore> {
     let polled = until_open(cluster).await?;
     if let Some(restore) = logged(&polled, history)? {
+        ensure!(restore.history == history, "a run with other erasures has overtaken this one");
         return Ok(restore);
     }
     let (gateway, status) = polled.newest_gateway().expect("one is open");
@@ -251,6 +275,7 @@ async fn begin_log(
     let spans = backup.summary.caveats.doubtful_times.iter().filter(|it| it.after <= date);
     let ended = |it: DateSpan| DateSpan { before: it.before.min(date.max(now)), ..it };
     former.doubtful_times = spans.copied().map(ended).collect();
+    former.purged_through.0 = former.purged_through.0.map(|purged| purged.min(restore.at));
     let recipe = former.recipe(restore);
     let (server, body) = (host_of(cluster, gateway)?, json!({"recipe": recipe}));
     let logged = http::post::<IgnoredAny>(server, "/v1/import", &body, REQUEST_TIMEOUT).await;

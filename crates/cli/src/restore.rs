@@ -1,6 +1,5 @@
 //! `meridian restore`: fills an empty cluster, or a new folder, from a backup.
 
-use std::collections::BTreeSet;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::time::UNIX_EPOCH;
@@ -8,15 +7,17 @@ use std::time::UNIX_EPOCH;
 use anyhow::{Context, Result, bail, ensure};
 use indicatif::HumanBytes;
 use meridian_admin::{CLOCK_SKEW, RestoreProgress};
-use meridian_model::{Attributes, Cluster, Date, Erasure, Position, Restore, RestoredHistory};
+use meridian_model::{
+    Attributes, Cluster, Date, Erasure, Name, Position, Restore, RestoredHistory,
+};
 use meridian_stores::backup::{Backup, Location};
 use serde_json::json;
 
-use crate::attributes::AttributeArgs;
+use crate::attributes::{AttributeArgs, listed_name};
 use crate::backup::byte_counter;
 use crate::changes::name_obstacles;
 use crate::context::{Exit, GlobalArgs, block_on};
-use crate::erasure::ErasureList;
+use crate::erasure::ErasureArgs;
 use crate::{output, start};
 
 /// What to restore, and the erasures that it must not undo.
@@ -36,20 +37,19 @@ pub(crate) struct RestoreArgs {
     /// The last position at or before this time, such as 2027-01-05T14:30:00Z
     #[arg(long, value_name = "TIME", conflicts_with = "at")]
     at_time: Option<Date>,
-    /// What has been erased since the backup was made: a file from `meridian erasure list`, or a
-    /// newer backup. Those entities are erased again
-    #[arg(long, value_name = "FILE|BACKUP")]
-    erasures: Option<String>,
-    /// Say that nothing has been erased since the backup was made
-    #[arg(long, conflicts_with = "erasures")]
-    no_erasures: bool,
+    #[command(flatten)]
+    erasures: ErasureArgs,
+    /// Transactional attributes of the backup that this cluster is meant to lack
+    #[arg(long, value_name = "NAME,...", value_delimiter = ',', value_parser = listed_name)]
+    #[arg(conflicts_with = "dir")]
+    not_transactional: Vec<Name>,
     /// Make a folder for `meridian start --dir`, with the backup's indexes unless any are given, and
     /// its transactional attributes unless any are given
     /// [default: fill the empty cluster of --cluster]
     #[arg(long)]
     dir: Option<PathBuf>,
-    /// Restore a backup that release 0.2.0 wrote to. It is sound unless its cluster had a retention and
-    /// ran `reshard --archive`: see docs/operations/backups.md
+    /// Restore a backup that release 0.2.0 may have written to. It is sound unless that did, and its
+    /// cluster had a retention and ran `reshard --archive`: see docs/operations/backups.md
     #[arg(long)]
     vouch: bool,
     #[command(flatten)]
@@ -63,7 +63,7 @@ pub(crate) fn run(context: &GlobalArgs, args: RestoreArgs) -> Result<Exit> {
             context.usage_error("a cluster's attributes are in its file: these go with --dir")
         );
     }
-    if args.erasures.is_none() && !args.no_erasures {
+    if !args.erasures.are_given() {
         return Ok(context.usage_error(
             "a backup still has the entities that were erased after it was made. To erase them \
              again, give --erasures with a file from `meridian erasure list`, or with a newer \
@@ -74,62 +74,44 @@ pub(crate) fn run(context: &GlobalArgs, args: RestoreArgs) -> Result<Exit> {
     if args.vouch {
         backup.vouch();
     }
-    let backup = Arc::new(backup);
     let at_time = args.at_time.map(|time| position_at(&backup, time)).transpose()?;
     let position = args.at.map(Position).or(at_time).unwrap_or(backup.summary.position);
-    let history = backup.history(position)?;
-    let plan = (history, erasures(&backup, args.erasures.as_deref())?);
+    let lacked = args.erasures.lacked_by(&backup, position)?;
+    backup.leave_out(lacked.iter().map(|it| it.entity.clone()).collect());
+    let (plan, backup) = ((backup.history(position)?, lacked), Arc::new(backup));
     let ((Restore { at, .. }, erased), next) = match &args.dir {
         Some(dir) => {
             let restore = fill_folder(dir, &args.attributes, has_attributes, &backup, plan)?;
             (restore, format!(" Serve it with `meridian start --dir {}`.", dir.display()))
         }
-        None => (fill(&Arc::new(context.load_cluster()?), &backup, plan)?, String::new()),
+        None => {
+            let cluster = Arc::new(context.load_cluster()?);
+            require_transactional(&cluster, &backup, &args.not_transactional)?;
+            (fill(&cluster, &backup, plan)?, String::new())
+        }
     };
     let mut text = format!("Restored through position {position}; the log goes on from {at}.");
     if erased > 0 {
-        text += &format!(
-            " Entities erased again: {erased}. Run `meridian purge` for their old values."
-        );
+        text += &format!(" Entities erased again: {erased}.");
     }
     let json = json!({"restored_through": position, "position": at, "erased_again": erased});
     context.print(&json, &(text + &next));
     Ok(Exit::Success)
 }
 
-/// Every erasure that the restored cluster must have: those in the backup itself, whatever part of it is
-/// restored, and those in a list or in another backup.
-fn erasures(backup: &Backup, source: Option<&str>) -> Result<Vec<Erasure>> {
-    let mut own = backup.erasures()?;
-    let Some(source) = source else { return Ok(own) };
-    let listed = if source.contains("://") || Path::new(source).is_dir() {
-        let newer = Backup::open(&Location::parse(source)?)?;
-        let (end, needed) = (newer.summary.position, backup.summary.position);
-        ensure!(
-            end >= needed,
-            "--erasures needs a newer backup than --from, but {source} ends at position {end}, \
-             before {needed}"
-        );
-        newer.erasures()?
-    } else {
-        let ErasureList { made, wanted } = ErasureList::read(Path::new(source))?;
-        if let Some(entity) = wanted.first() {
-            bail!(
-                "{source} has no `erased_at` for {entity:?}, so it is not from `meridian erasure list`"
-            );
-        }
-        made
-    };
-    let keys = BTreeSet::from_iter(listed.iter().map(|it| &it.entity));
-    if let Some(lacked) = own.iter().find(|it| !keys.contains(&it.entity)) {
-        output::note(format_args!(
-            "warning: the backup has an erasure of {:?}, and {source} does not. If that is old or \
-             incomplete, give a whole list to `meridian erase --from` after the restore",
-            lacked.entity
-        ));
-    }
-    own.extend(listed);
-    Ok(own)
+/// A plain write could overwrite such an attribute, and only another restore would mend that.
+fn require_transactional(cluster: &Cluster, backup: &Backup, excused: &[Name]) -> Result<()> {
+    let had = &backup.summary.attributes.transactional;
+    let lacked = had.difference(&cluster.attributes().transactional);
+    let lacked = Vec::from_iter(lacked.filter(|it| !excused.contains(it)).map(Name::as_str));
+    ensure!(
+        lacked.is_empty(),
+        "the backup has transactional attributes that this cluster lacks, so plain writes could change \
+         them here. Nothing was changed. Make the cluster with `--transactional {0}`, or if that is \
+         meant, give `--not-transactional {0}`",
+        lacked.join(",")
+    );
+    Ok(())
 }
 
 /// Entries whose times are in the future were merged under a wrong date, perhaps before `time`.
@@ -150,13 +132,6 @@ fn fill(
     backup: &Arc<Backup>,
     (history, erasures): Plan,
 ) -> Result<Restored> {
-    for name in
-        backup.summary.attributes.transactional.difference(&cluster.attributes().transactional)
-    {
-        output::note(format_args!(
-            "warning: {name:?} was transactional, and is not in this cluster"
-        ));
-    }
     name_obstacles(cluster);
     let bar = byte_counter("sending");
     bar.set_message(format!("sending up to {}", HumanBytes(backup.bytes())));
@@ -182,9 +157,10 @@ fn fill_folder(
     plan: Plan,
 ) -> Result<Restored> {
     let saved = backup.summary.attributes.clone();
+    let keeps_transactional = requested.added_to(Attributes::default()).transactional.is_empty();
     let inherited = if !has_attributes {
         saved
-    } else if requested.added_to(Attributes::default()).transactional.is_empty() {
+    } else if keeps_transactional {
         // Unlike the indexes, this list could not be put back later.
         Attributes { transactional: saved.transactional, ..Attributes::default() }
     } else {
@@ -199,6 +175,9 @@ fn fill_folder(
              restore into a new folder",
             dir.display()
         );
+        if keeps_transactional {
+            require_transactional(&cluster, &backup, &[])?;
+        }
         *outcome = Some(tokio::task::spawn_blocking(move || fill(&cluster, &backup, plan)).await??);
         Ok(())
     })?;

@@ -1,16 +1,18 @@
 //! Erasing entities, and repeating the erasures that a restore has undone.
 
-use std::collections::BTreeMap;
+use std::cmp::Reverse;
 
 use meridian_model::api::At;
 use meridian_model::erasure::ledger_key;
-use meridian_model::{Erase, Erasure, Key, Outcome, Position, Selection, Transaction, WriteIntent};
+use meridian_model::{
+    Erase, Erasure, Key, Outcome, Position, Read, Selection, Transaction, WriteIntent,
+};
 
-use crate::{Client, Error};
+use crate::{Client, Error, Snapshot};
 
 /// Every hub certifies a transaction whole, and other transactions wait behind it.
 const ERASURES_AT_ONCE: usize = 100;
-/// A transaction that reads nothing fails only by reaching the log late.
+/// These transactions fail only by reaching the log late, or by meeting another erasure of their keys.
 const ATTEMPTS: u32 = 3;
 
 impl Client {
@@ -33,31 +35,65 @@ impl Client {
         Ok(position)
     }
 
+    /// What the [ledger](Client::erasures) has for each of these entities, in their order.
+    pub async fn last_erasures(&self, entities: &[Key]) -> Result<Vec<Option<Erasure>>, Error> {
+        let mut found = Vec::new();
+        for keys in entities.chunks(ERASURES_AT_ONCE) {
+            let records = self.read_ledger(keys.iter()).await?.entities;
+            found.extend(records.iter().map(|(key, state)| Erasure::from_ledger(key, state)));
+        }
+        Ok(found)
+    }
+
     /// Repeats those of these erasures that the cluster's [ledger](Client::erasures) lacks, with their
-    /// dates, and returns how many entities that erased. It is safe to call again after an error.
+    /// dates, and returns how many entities that erased. It is safe to call again after an error. Only an
+    /// administrator may give an erasure a date.
     ///
-    /// An entity whose erasure the cluster has is left alone, since it may have been written since.
+    /// An entity that was erased at the same position or a later one is left alone, since it may have been
+    /// written since. For the erasures of a cluster that was restored from this one, ask
+    /// [`Repeats`](meridian_model::Repeats) first.
     pub async fn erase_again(&self, erasures: &[Erasure]) -> Result<usize, Error> {
-        let mut by_entity = BTreeMap::<&Key, Vec<&Erasure>>::new();
-        erasures.iter().for_each(|it| by_entity.entry(&it.entity).or_default().push(it));
-        let (by_entity, mut erased) = (Vec::from_iter(by_entity), 0);
-        for part in by_entity.chunks(ERASURES_AT_ONCE) {
-            let keys = part.iter().map(|(entity, _)| (ledger_key(entity), Selection::All));
-            let ledger = self.read(keys, At::Latest).await?.entities;
-            let writes = part.iter().zip(ledger).filter_map(|((entity, listed), (_, state))| {
-                let recorded = Erasure::from_ledger(&state);
-                let is_lacked = |it: &&Erasure| recorded.as_ref().is_none_or(|own| !own.covers(it));
-                let dates = listed.iter().copied().chain(&recorded).map(|it| it.erased_at);
-                let date = dates.max().filter(|_| listed.iter().any(is_lacked))?;
-                Some(WriteIntent::erasure((*entity).clone(), Erase::Again(date)))
-            });
-            let writes = Vec::from_iter(writes);
-            erased += writes.len();
-            if !writes.is_empty() {
-                self.commit_erasures(writes).await?;
-            }
+        let mut last = Vec::from_iter(erasures);
+        last.sort_by_key(|it| (&it.entity, Reverse(it.position)));
+        last.dedup_by_key(|it| &it.entity);
+        let mut erased = 0;
+        for part in last.chunks(ERASURES_AT_ONCE) {
+            erased += self.repeat(part).await?;
         }
         Ok(erased)
+    }
+
+    /// It commits only if the ledger is as it was read, so an earlier try that arrives late erases nothing.
+    async fn repeat(&self, erasures: &[&Erasure]) -> Result<usize, Error> {
+        for attempts in 1.. {
+            let Snapshot { position, entities, .. } =
+                self.read_ledger(erasures.iter().map(|it| &it.entity)).await?;
+            let mut transaction = Transaction::default();
+            for (listed, (entity, state)) in erasures.iter().zip(entities) {
+                if Erasure::from_ledger(&entity, &state)
+                    .is_none_or(|own| own.position < listed.position)
+                {
+                    let again = Erase::Again(listed.erased_at);
+                    transaction.reads.push(Read { entity, attributes: Selection::All, position });
+                    transaction.writes.push(WriteIntent::erasure(listed.entity.clone(), again));
+                }
+            }
+            let erased = transaction.writes.len();
+            if erased == 0 {
+                return Ok(0);
+            }
+            match self.commit(transaction).await? {
+                Outcome::Committed { .. } => return Ok(erased),
+                last if attempts == ATTEMPTS => return Err(Error::Contended { attempts, last }),
+                _ => {}
+            }
+        }
+        unreachable!("the last attempt returns")
+    }
+
+    async fn read_ledger(&self, entities: impl Iterator<Item = &Key>) -> Result<Snapshot, Error> {
+        let records = Vec::from_iter(entities.map(|entity| (ledger_key(entity), Selection::All)));
+        self.read(records, At::Latest).await
     }
 
     async fn commit_erasures(&self, writes: Vec<WriteIntent>) -> Result<Position, Error> {

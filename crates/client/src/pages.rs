@@ -123,7 +123,7 @@ impl Client {
             PagedQuery::Scan { prefix: erasure::ledger_prefix(&prefix.into()), marks: false };
         Pages::new(self, query, |reply| {
             let Reply::Scan { position, entities, .. } = reply else { return None };
-            let items = entities.iter().filter_map(|(_, state)| Erasure::from_ledger(state));
+            let items = entities.iter().filter_map(|(key, state)| Erasure::from_ledger(key, state));
             Some(Page {
                 position,
                 items: items.collect(),

@@ -83,27 +83,22 @@ impl Erase {
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Erasure {
     pub entity: Key,
+    /// It says only when a purge is due. See [`Repeats`](crate::Repeats) for what names an erasure.
     pub erased_at: Date,
     /// After a restore that erased the entity again, this is later than the date suggests.
     pub position: Position,
 }
 
 impl Erasure {
-    /// Reads an entity of the ledger. `None` if it records no erasure.
-    pub fn from_ledger(state: &EntityState) -> Option<Self> {
+    /// Reads an entity of the ledger. `None` if it records no erasure, or names an entity that is not its
+    /// own, as only a write through release 0.3.0 can.
+    pub fn from_ledger(key: &str, state: &EntityState) -> Option<Self> {
         let date = state.cell(ERASED_AT)?;
         Some(Self {
-            entity: state.value(ENTITY)?.as_str()?.into(),
+            entity: state.value(ENTITY)?.as_str().filter(|it| ledger_key(it) == key)?.into(),
             erased_at: date.value.as_ref()?.as_str()?.parse().ok()?,
             position: date.version,
         })
-    }
-
-    /// Whether a cluster whose ledger has this needs no repeat of `other`, which is of the same entity.
-    /// Either the two are one erasure, or this is the later by both measures.
-    pub fn covers(&self, other: &Self) -> bool {
-        self.erased_at == other.erased_at
-            || (self.erased_at > other.erased_at && self.position > other.position)
     }
 }
 
@@ -215,18 +210,5 @@ mod tests {
         transaction.record_erasures(Date::from_micros(1_800_000_000_123_456));
         assert_eq!((transaction.writes.len(), transaction.erases()), (6, false));
         assert_eq!(transaction.cost(), asked);
-    }
-
-    #[test]
-    fn an_erasure_covers_itself_and_those_that_are_earlier_by_date_and_position() {
-        let erasure = |date, position| Erasure {
-            entity: "person/7".into(),
-            erased_at: Date::from_micros(date),
-            position: Position(position),
-        };
-        let others = [(5, 50), (5, 90), (4, 40), (4, 60), (6, 40), (6, 60)];
-        let covered =
-            others.map(|(date, position)| erasure(5, 50).covers(&erasure(date, position)));
-        assert_eq!(covered, [true, true, true, false, false, false]);
     }
 }

@@ -5,7 +5,7 @@ mod latest;
 use anyhow::{Context, Result};
 use futures_util::{StreamExt, TryStreamExt, stream};
 pub(crate) use latest::{first_lost, has_writes_after, latest};
-use meridian_model::{Cluster, Peer, Shard, StoreKind};
+use meridian_model::{Cluster, Peer, RestoredHistory, Shard, StoreKind};
 use meridian_protocol::status::{GatewayStatus, Status, StoreStatus};
 
 use crate::ClusterStatus;
@@ -45,6 +45,14 @@ impl ClusterStatus {
             (peer @ Peer::Store { kind, shard, .. }, Status::Store(store)) => {
                 ((kind, shard) == (of, number)).then_some((peer, store))
             }
+            _ => None,
+        })
+    }
+
+    /// The history that the log began with, if any gateway has heard of a restore.
+    pub fn restored_from(&self) -> Option<RestoredHistory> {
+        self.roles().find_map(|(_, status)| match status {
+            Status::Gateway(gateway) => gateway.restore.map(|restore| restore.history),
             _ => None,
         })
     }

@@ -48,7 +48,8 @@ pub(crate) struct ConnectionArgs {
     /// Include everything that this bookmark, from an earlier answer, covers
     #[arg(long)]
     bookmark: Option<Bookmark>,
-    /// How long to keep trying [default: 5000; 60000 for import and export; more for history and verify]
+    /// How long to keep trying [default: 5000; 20000 for history, erase and erasure list; 60000 for
+    /// import and export; 120000 for verify, purge and erasure status]
     #[arg(long, value_name = "MS", value_parser = clap::value_parser!(u64).range(1..))]
     timeout_ms: Option<u64>,
 }

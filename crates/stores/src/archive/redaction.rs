@@ -26,6 +26,8 @@ pub(super) struct Redaction {
     runs: Vec<RunReader>,
     groups: BTreeSet<GroupNumber>,
     last_markers: UnorderedMap<Key, Position>,
+    /// The greatest of those.
+    pub(super) last: Position,
 }
 
 impl Redaction {
@@ -48,8 +50,8 @@ impl Redaction {
                 && span.start < run.header.groups.end
         });
         let runs = runs.map(RunReader::new).collect();
-        let (groups, last_markers) = Default::default();
-        Self { buckets, into, span, runs, groups, last_markers }
+        let (groups, last_markers, last) = Default::default();
+        Self { buckets, into, span, runs, groups, last_markers, last }
     }
 
     pub(super) fn is_ready(&self) -> bool {
@@ -101,16 +103,25 @@ impl Redaction {
                 && row.position <= self.into.purged_through
                 && self.buckets.holds(row.entity)
             {
-                self.last_markers.insert(row.entity.into(), row.position);
+                self.erase(row.entity, row.position);
             }
         })?;
         Ok(group.stored_bytes())
     }
 
+    /// Leaves out the entity's values from before this position.
+    pub(super) fn erase(&mut self, entity: &str, position: Position) {
+        self.last_markers.insert(entity.into(), position);
+        self.last = self.last.max(position);
+    }
+
+    pub(super) fn is_erased(&self, row: ArchiveRow<'_>) -> bool {
+        self.last_markers.get(row.entity).is_some_and(|last| row.position < *last)
+    }
+
     /// What the target is given of a row. A stream begins after the purge, and an import has no removals.
     pub(super) fn of(&self, row: ArchiveRow<'_>) -> Option<Write> {
-        let is_erased = self.last_markers.get(row.entity).is_some_and(|last| row.position < *last);
-        match is_erased {
+        match self.is_erased(row) {
             _ if self.into.kind == StoreKind::Stream => {
                 (row.position > self.into.purged_through).then(|| row.to_write())
             }

@@ -31,6 +31,9 @@ fn backup_in(folder: &std::path::Path, spec: &StoreSpec) -> Backup {
         attributes: Attributes::default(),
         mixed_after: None,
         is_verified: true,
+        is_settled: true,
+        is_before_edition_3: false,
+        restored_from: None,
         caveats: Default::default(),
     };
     let location = Location::Folder(folder.into());

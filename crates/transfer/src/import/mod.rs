@@ -43,6 +43,7 @@ use self::marks::Marker;
 pub use self::marks::{AsOfUnit, parse_as_of};
 use self::sender::Sender;
 use self::source::{Findings, Source};
+pub use self::text::{TextFile, without_mark};
 pub use self::types::DecimalMark;
 use crate::Observer;
 

@@ -18,8 +18,9 @@ const CTRL_Z: u8 = 0x1a;
 /// These are left where a file was padded, or not wholly written.
 pub(super) const FILLERS: [u8; 2] = [0, CTRL_Z];
 
-pub(super) struct TextFile {
-    file: BufReader<File>,
+/// Reads as UTF-8, whatever the file's encoding.
+pub struct TextFile {
+    file: BufReader<Box<dyn Read + Send>>,
     /// `None` at the end of the file.
     decoder: Option<Decoder>,
     decoded: Cursor<Vec<u8>>,
@@ -31,9 +32,14 @@ pub(super) struct TextFile {
 impl TextFile {
     /// A byte-order mark overrules `encoding`.
     pub(super) fn open(path: &Path, encoding: Option<&'static Encoding>) -> io::Result<Self> {
+        Ok(Self::new(Box::new(File::open(path)?), encoding))
+    }
+
+    /// The same, for a file that is open.
+    pub fn new(file: Box<dyn Read + Send>, encoding: Option<&'static Encoding>) -> Self {
         let decoder = Some(encoding.unwrap_or(UTF_8).new_decoder());
-        let (file, decoded) = (BufReader::new(File::open(path)?), Cursor::default());
-        Ok(Self { file, decoder, decoded, holds_ctrl_z: false, ends_in_filler: false })
+        let (file, decoded) = (BufReader::new(file), Cursor::default());
+        Self { file, decoder, decoded, holds_ctrl_z: false, ends_in_filler: false }
     }
 }
 
@@ -119,6 +125,6 @@ pub(super) fn utf8(bytes: &[u8]) -> RowResult<&str> {
 }
 
 /// Files that were joined end to end have byte-order marks inside.
-pub(super) fn without_mark(bytes: &[u8]) -> &[u8] {
+pub fn without_mark(bytes: &[u8]) -> &[u8] {
     bytes.strip_prefix("\u{feff}".as_bytes()).unwrap_or(bytes)
 }

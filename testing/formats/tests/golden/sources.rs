@@ -40,6 +40,7 @@ const EXEMPT: &[&str] = &[
     "meridian_model::cluster::file::",
     "meridian_model::cluster::sets::",
     "meridian_model::entry_counts::",
+    "meridian_model::restore::Lineage",
     "meridian_protocol::log_cut::",
     "meridian_protocol::role::AdminCommand",
     "meridian_protocol::status::",

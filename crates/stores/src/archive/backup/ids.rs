@@ -34,11 +34,19 @@ impl RecentNames {
 
 impl Backup {
     /// What a cluster that is restored through this position must know. This may read every write twice.
+    ///
+    /// If any entity is [left out](Self::leave_out), it is purged through a position past any other.
     pub fn former_log(&self, through: Position) -> Result<FormerLog> {
         let RecentNames { known, has_forgotten } = self.names(through)?;
         let sequences = known.into_iter().map(|(name, (_, sequence))| (name, sequence));
         let mut former = FormerLog::new(&self.gaps(through)?, sequences.collect());
-        let purged_through = self.summary.purged_through.max(self.summary.caveats.purged_through);
+        // The backup's word only says which values it may lack. Nothing is kept for it.
+        let mut purged_through =
+            self.summary.purged_through.max(self.summary.caveats.purged_through);
+        for shard in &self.shards {
+            purged_through =
+                purged_through.max(self.redaction(shard, (shard.buckets, through))?.last);
+        }
         former.purged_through = Trailing::unless_default(purged_through);
         former.lacks_names = has_forgotten;
         Ok(former)

@@ -23,7 +23,7 @@ mod writer;
 
 use anyhow::{Context, Result, bail, ensure};
 pub use location::Location;
-use meridian_model::{Buckets, Date, Position, RestoredHistory, Timeline, codec};
+use meridian_model::{Buckets, Date, Key, Lineage, Position, RestoredHistory, Timeline};
 use shard::SavedShard;
 pub use summary::{BackupSource, BackupSummary};
 pub use writer::{Continuation, Landmark, ShardWriter};
@@ -35,6 +35,8 @@ pub struct Backup {
     pub summary: BackupSummary,
     /// Release 0.2.0 may have written to it, and no operator has [vouched](Self::vouch) for it.
     needs_vouch: bool,
+    /// See [`Self::leave_out`].
+    left_out: Vec<Key>,
     shards: Vec<SavedShard>,
 }
 
@@ -75,7 +77,8 @@ impl Backup {
 
     fn with_summary(location: &Location, summary: BackupSummary) -> Result<Self> {
         let shards = Self::open_shards(location, &summary)?;
-        let mut backup = Self { needs_vouch: summary.needs_vouch(location)?, summary, shards };
+        let needs_vouch = summary.is_of_release_0_2_0(location)? || !summary.is_settled;
+        let mut backup = Self { needs_vouch, left_out: Vec::new(), summary, shards };
         let (start, position) = (backup.start(), backup.summary.position);
         ensure!(
             start <= position,
@@ -86,6 +89,11 @@ impl Backup {
         let dated = backup.date_of(position)?.and_then(|it| it.as_micros().checked_sub(1));
         backup.summary.time = backup.summary.time.max(dated.map(Date::from_micros));
         Ok(backup)
+    }
+
+    pub fn lineage(&self) -> Lineage {
+        let BackupSummary { cluster, log, position, restored_from, .. } = self.summary;
+        Lineage { log: RestoredHistory::of(cluster, log, position), restored_from }
     }
 
     /// The size of its objects.
@@ -138,10 +146,10 @@ impl Backup {
         }
         ensure!(
             !self.needs_vouch || through == Position::ZERO,
-            "the backup is unverified: release 0.2.0 wrote to it, or it has lost its source.json. \
-             Back up again, to a new folder, or restore it with --vouch. That is safe unless its \
-             cluster had a retention and ran `reshard --archive`: see \"Backups of release 0.2.0\" \
-             in docs/operations/backups.md"
+            "the backup is unverified: release 0.2.0 may have written to it, or it has lost its \
+             source.json. Back up again, or restore it with --vouch. That is safe unless 0.2.0 wrote \
+             to it, and its cluster had a retention and ran `reshard --archive`: see \"Backups of \
+             release 0.2.0\" in docs/operations/backups.md"
         );
         let gaps = self.gaps(through.max(Position(1)))?;
         let lead = gaps.first().filter(|gap| gap.start == Position(1));
@@ -158,7 +166,7 @@ impl Backup {
                  it was skipped, or lost in an earlier restore"
             );
         }
-        Ok(RestoredHistory { source: codec::fingerprint(&(cluster, log)), through })
+        Ok(RestoredHistory::of(cluster, log, through).without(&self.left_out))
     }
 
     /// The last position that was merged at or before `date`.

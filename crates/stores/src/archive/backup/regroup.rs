@@ -3,6 +3,7 @@
 //! A new object has the shard's writes in a range of positions, from every old shard. The range
 //! narrows whenever its writes outgrow their memory, so that is bounded whatever the backup's shape.
 //! An old object that already is what the new shard needs goes byte for byte, unless it is small.
+//! Every row passes through a [`Redaction`].
 
 use anyhow::Result;
 use bytes::Bytes;
@@ -12,9 +13,10 @@ use meridian_protocol::records::Watermark;
 
 use super::{Backup, SavedShard};
 use crate::archive::catalog::ArchiveSizes;
-use crate::archive::columns::ColumnChunks;
+use crate::archive::columns::{ArchiveRow, ColumnChunks};
 use crate::archive::object::ObjectMeta;
 use crate::archive::object_writer::ObjectWriter;
+use crate::archive::redaction::Redaction;
 use crate::archive::transfer::ChunkBody;
 use crate::archive::trim::Forgotten;
 use crate::archive::write_buffer::{SpareSegments, WriteBuffer};
@@ -32,7 +34,9 @@ impl Backup {
         tuning: &Tuning,
         send: &mut dyn FnMut(Chunk) -> Result<()>,
     ) -> Result<()> {
-        let sources = self.shards.iter().filter(|it| it.buckets.overlaps(buckets)).collect();
+        let shards = self.shards.iter().filter(|it| it.buckets.overlaps(buckets));
+        let source = |shard| anyhow::Ok((shard, self.redaction(shard, (buckets, through))?));
+        let sources = &shards.map(source).collect::<Result<Vec<_>>>()?;
         let mut out = Regrouping { sources, buckets, through, tuning, send, chunks: 0 };
         out.send(&ChunkBody::Begin(None))?;
         out.send(&ChunkBody::Forgotten(Forgotten {
@@ -63,8 +67,10 @@ fn mark(position: Position) -> Watermark {
     Watermark { position, ..Watermark::default() }
 }
 
+type Source<'a> = (&'a SavedShard, Redaction);
+
 struct Regrouping<'a> {
-    sources: Vec<&'a SavedShard>,
+    sources: &'a [Source<'a>],
     buckets: Buckets,
     through: Position,
     tuning: &'a Tuning,
@@ -91,20 +97,42 @@ impl<'a> Regrouping<'a> {
         written.map_or(Ok(()), |(object, bytes)| self.send_object(&object, &bytes))
     }
 
-    /// The old shard whose objects need no change, if there is one.
-    fn twin(&self) -> Option<&'a SavedShard> {
-        let mut sources = self.sources.iter().copied();
-        sources.find(|shard| shard.buckets == self.buckets && shard.is_readable_in_place)
+    /// Sends an object of the twin as it is, unless it has an erased value.
+    fn send_twins(&mut self, (twin, redaction): &Source<'_>, object: &ObjectMeta) -> Result<()> {
+        let (bytes, mut has_erased_value) = (twin.read(object)?, false);
+        let scan = |visit: &mut dyn FnMut(ArchiveRow<'_>)| {
+            let mut groups = object.split(bytes.clone())?.into_iter();
+            groups.try_for_each(|(group, it)| object.scan((&group, it), "", None, &mut *visit))
+        };
+        if object.first_position < redaction.last {
+            scan(&mut |row| {
+                has_erased_value |=
+                    redaction.is_erased(row) && redaction.of(row) != Some(row.to_write());
+            })?;
+        }
+        if !has_erased_value {
+            return self.send_object(object, &bytes);
+        }
+        let mut writes = WriteBuffer::default();
+        scan(&mut |row| _ = push(&mut writes, redaction, row))?;
+        self.send_writes(writes)
+    }
+
+    /// The old shard that has the same buckets, if there is one.
+    fn twin(&self) -> Option<&'a Source<'a>> {
+        self.sources
+            .iter()
+            .find(|(shard, _)| shard.buckets == self.buckets && shard.is_readable_in_place)
     }
 
     /// Imported objects are in key order across the whole shard, so the sources' are merged.
     fn send_import(&mut self) -> Result<()> {
         if let Some(twin) = self.twin() {
-            let mut objects = twin.objects.iter().take_while(|it| it.is_imported());
-            return objects.try_for_each(|object| self.send_object(object, &twin.read(object)?));
+            let mut objects = twin.0.objects.iter().take_while(|it| it.is_imported());
+            return objects.try_for_each(|object| self.send_twins(twin, object));
         }
         let buckets = self.buckets;
-        let sources = self.sources.clone().into_iter().map(|shard| imported(shard, buckets));
+        let sources = self.sources.iter().map(|source| imported(source, buckets));
         let is_earlier = |one: &Result<Write>, other: &Result<Write>| {
             one.as_ref().ok().map(|it| &it.entity) < other.as_ref().ok().map(|it| &it.entity)
         };
@@ -123,16 +151,16 @@ impl<'a> Regrouping<'a> {
     /// Sends the writes that come next after `after`, and returns the position that they reach.
     fn send_object_after(&mut self, after: Position) -> Result<Position> {
         if let Some(twin) = self.twin()
-            && let Some(object) = twin.objects_after(after).next()
+            && let Some(object) = twin.0.objects_after(after).next()
             && object.file.bytes >= ArchiveSizes::new(self.tuning).small_object_bytes
             && after < object.first_position
             && object.last_position <= self.through
         {
-            return self.send_object(object, &twin.read(object)?).map(|()| object.last_position);
+            return self.send_twins(twin, object).map(|()| object.last_position);
         }
         let (mut end, mut writes, mut bytes) = (self.likely_end(after), WriteBuffer::default(), 0);
         let mut limit = self.tuning.save_bytes;
-        for shard in &self.sources {
+        for (shard, redaction) in self.sources {
             let objects = shard.objects_after(after);
             let likely = objects.clone().take_while(move |it| it.first_position <= end);
             let mut groups = shard.row_groups(likely);
@@ -146,7 +174,7 @@ impl<'a> Regrouping<'a> {
                             && row.position <= end
                             && self.buckets.holds(row.entity)
                         {
-                            bytes += writes.push(row);
+                            bytes += push(&mut writes, redaction, row);
                         }
                         if bytes > limit {
                             (end, bytes) = writes.keep_earlier_half();
@@ -162,7 +190,7 @@ impl<'a> Regrouping<'a> {
 
     /// Where a range that begins after `after` will probably fill its memory.
     fn likely_end(&self, after: Position) -> Position {
-        let objects = self.sources.iter().map(|shard| shard.objects_after(after));
+        let objects = self.sources.iter().map(|(shard, _)| shard.objects_after(after));
         let mut bytes = 0;
         let last = objects.kmerge_by(|a, b| a.last_position < b.last_position).find(|object| {
             bytes += EXPANSION * object.file.bytes;
@@ -172,13 +200,23 @@ impl<'a> Regrouping<'a> {
     }
 }
 
+/// Returns the memory that what is left of the row takes.
+fn push(writes: &mut WriteBuffer, redaction: &Redaction, row: ArchiveRow<'_>) -> usize {
+    let write = redaction.of(row);
+    let left = write.iter().map(|write| (row.position, row.provenance, write));
+    writes.extend(left, &mut SpareSegments::default())
+}
+
 /// A shard's imported entities in `buckets`, in key order.
-fn imported(shard: &SavedShard, buckets: Buckets) -> impl Iterator<Item = Result<Write>> {
+fn imported(
+    (shard, redaction): &Source<'_>,
+    buckets: Buckets,
+) -> impl Iterator<Item = Result<Write>> {
     let objects = shard.objects.iter().take_while(|object| object.is_imported());
     let rows = move |group: Result<ColumnChunks>| {
         let mut writes = Vec::new();
         group?.scan("", None, |row| {
-            writes.extend(buckets.holds(row.entity).then(|| row.to_write()));
+            writes.extend(buckets.holds(row.entity).then(|| redaction.of(row)).flatten());
         })?;
         anyhow::Ok(writes)
     };

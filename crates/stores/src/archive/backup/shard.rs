@@ -34,10 +34,11 @@ pub(super) struct SavedShard {
     pub(super) is_readable_in_place: bool,
     /// If not, no object has an entity of the ledger of erasures.
     pub(super) may_have_ledger: bool,
+    pub(super) may_have_markers: bool,
 }
 
 /// Runs `work` on the shard's catalog, and again on each later one for as long as it fails.
-fn on_newest<T>(
+pub(super) fn on_newest<T>(
     location: &Location,
     mut work: impl FnMut(Catalog) -> crate::Result<T>,
 ) -> Result<T> {
@@ -78,6 +79,7 @@ impl SavedShard {
             dates: dates.into(),
             is_readable_in_place: true,
             may_have_ledger: names.bit_if_met(erasure::ERASED_AT).is_some(),
+            may_have_markers: names.bit_if_met(erasure::MARKER).is_some(),
         })
     }
 

@@ -6,7 +6,7 @@
 
 use anyhow::{Context, Result, bail, ensure};
 use bytes::Bytes;
-use meridian_model::{Attributes, Caveats, ClusterId, Date, LogId, Position};
+use meridian_model::{Attributes, Caveats, ClusterId, Date, LogId, Position, RestoredHistory};
 use serde::{Deserialize, Serialize};
 use serde_json::value::RawValue;
 
@@ -15,6 +15,7 @@ use crate::MANIFEST;
 use crate::archive::FORMAT;
 
 const FILE: &str = "backup.json";
+const FORMAT_OF_EDITION_3: u8 = 8;
 pub(super) const SOURCE_FILE: &str = "source.json";
 
 /// What all the runs into one folder have in common.
@@ -35,7 +36,7 @@ impl BackupSource {
     pub fn begin(self, location: &Location) -> Result<Option<BackupSummary>> {
         let last = BackupSummary::read(location)?;
         let owner = match &last {
-            Some(last) if last.needs_vouch(location)? => bail!(
+            Some(last) if last.is_of_release_0_2_0(location)? => bail!(
                 "{location} is not extended, since release 0.2.0 wrote to it, or it has lost its \
                  {SOURCE_FILE}: keep it, and use a new folder"
             ),
@@ -96,9 +97,19 @@ pub struct BackupSummary {
     /// Every run sets this, but for one of release 0.2.0, which drops it.
     #[serde(default)]
     pub is_verified: bool,
+    /// The run that wrote this had finished. Release 0.3.0 set `is_verified` as a run began, before it could
+    /// have found what 0.2.0 had spoiled.
+    #[serde(default)]
+    pub is_settled: bool,
+    /// Its cluster could make no erasure, and let anybody write the names that one has.
+    #[serde(skip)]
+    pub is_before_edition_3: bool,
     /// As of the last run. Release 0.2.0 kept none.
     #[serde(default)]
     pub caveats: Caveats,
+    /// What its log began with. Releases through 0.4.0 did not say.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub restored_from: Option<RestoredHistory>,
 }
 
 /// The checksum is of the summary's text, so that the summary can gain fields.
@@ -124,7 +135,9 @@ impl BackupSummary {
         let SummaryFile { format, backup, crc32c } = serde_json::from_slice(json)?;
         ensure!(checksum(format, &backup) == crc32c, "its checksum does not match");
         FORMAT.check(format)?;
-        let summary: Self = serde_json::from_str(backup.get())?;
+        let mut summary: Self = serde_json::from_str(backup.get())?;
+        summary.is_before_edition_3 = format < FORMAT_OF_EDITION_3;
+        summary.is_settled |= !summary.is_before_edition_3;
         ensure!(summary.shards > 0, "it lists no shard");
         Ok(summary)
     }
@@ -136,7 +149,7 @@ impl BackupSummary {
 
     /// Release 0.2.0 wrote no `source.json`, and no later one adds that to a finished backup. Release
     /// 0.3.0 did set `is_verified` in such a folder, so that alone shows nothing.
-    pub(super) fn needs_vouch(&self, location: &Location) -> Result<bool> {
+    pub(super) fn is_of_release_0_2_0(&self, location: &Location) -> Result<bool> {
         let began = location.read(SOURCE_FILE)?.and_then(|json| serde_json::from_slice(&json).ok());
         Ok(!self.is_verified || began != Some(self.source()))
     }
@@ -176,6 +189,7 @@ mod tests {
         let summary = BackupSummary::parse(json.as_bytes()).unwrap();
         assert_eq!((summary.position, summary.shards), (Position(261066099597315), 2));
         assert_eq!(summary.attributes.text, ["description".into()].into());
+        assert!(!summary.is_settled);
     }
 
     #[test]

@@ -92,6 +92,9 @@ fn write_backup(folder: &Path, shards: u16, folds: u64) -> Vec<Arc<dyn Store>> {
         attributes: Attributes::freight(),
         mixed_after: None,
         is_verified: true,
+        is_settled: true,
+        is_before_edition_3: false,
+        restored_from: None,
         caveats: Default::default(),
     };
     summary.write(&location).unwrap();
@@ -153,6 +156,79 @@ fn any_shards_restore_into_any_others_with_the_histories_of_any_position() {
             assert_eq!(last_dated, Ok(QueryAnswer::Position(Some(through))));
         }
     }
+}
+
+#[test]
+fn a_restore_stages_no_value_from_before_an_erasure_whatever_the_backup_claims() {
+    let (erased, left_out, marked_at) = (key(7), key(8), Position(9_041));
+    for (from, to) in [(1, 1), (1, 3), (3, 2)] {
+        let folder = tempfile::tempdir().unwrap();
+        let old = write_backup(folder.path(), from, 9);
+        let again = common::set(&erased, "a", ValueRef::Integer(1));
+        for (store, nth) in old.iter().zip(0..) {
+            let writes = [(marked_at, Write::erasure(&erased)), (marked_at.next(), again.clone())];
+            let held = writes.into_iter().filter(|_| Buckets::part(nth, from).holds(&erased));
+            let entries = held.map(|(at, write)| common::entry(at, vec![write])).collect();
+            let (after, through) = (Position(9_040), marked_at.next());
+            let batch = FeedBatch { after, through, entries, ..FeedBatch::default() };
+            store.apply(FoldNumber(10), &[batch]).unwrap();
+            store.save().unwrap();
+        }
+        let (position, purged_through) = (marked_at.next(), marked_at);
+        let caveats = meridian_model::Caveats { purged_through, ..Default::default() };
+        rewrite_summary(folder.path(), |it| BackupSummary { position, caveats, ..it });
+        let mut backup = open(folder.path()).unwrap();
+        backup.leave_out(vec![left_out.as_str().into()]);
+        let restore = restore_of(&backup, position);
+        let new = Vec::from_iter((0..to).map(|nth| restored(&backup, restore, &spec(nth, to))));
+
+        let before = Position(9_040);
+        let pairs = histories(&old, before).into_iter().zip(histories(&new, before));
+        for (entity, (was, is)) in (0..ENTITIES).map(key).zip(pairs) {
+            if entity != erased && entity != left_out {
+                assert_eq!(is, was);
+                continue;
+            }
+            let QueryAnswer::History { changes, .. } = is else { panic!("{is:?} is no history") };
+            let is_bare = |write: &Write| write.removed && write.changes.iter().next().is_none();
+            assert!(
+                changes.len() > 1 && changes.iter().all(|it| is_bare(&it.write)),
+                "{changes:?}"
+            );
+        }
+        assert_eq!(histories(&new, restore.at)[7], histories(&old, position)[7]);
+    }
+}
+
+#[test]
+fn a_write_that_only_looks_like_an_erasure_takes_no_value_from_a_restore() {
+    use meridian_model::erasure::{ENTITY, ERASED_AT, ledger_key};
+
+    let folder = tempfile::tempdir().unwrap();
+    let old = write_backup(folder.path(), 1, 2);
+    let record = |at: &str, entity| {
+        let cells = [(ENTITY, entity), (ERASED_AT, "2027-01-01T00:00:00Z")];
+        let changes = cells.map(|(name, text)| (name, Some(ValueRef::String(text))));
+        Write { entity: ledger_key(at), removed: false, changes: changes.into_iter().collect() }
+    };
+    let (after, through) = (Position(2_040), Position(2_041));
+    let writes = vec![record("a", "a"), record("b", "c"), Write::erasure(key(7))];
+    let entries = vec![common::entry(through, writes)];
+    let batch = FeedBatch { after, through, entries, ..FeedBatch::default() };
+    old[0].apply(FoldNumber(3), &[batch]).unwrap();
+    old[0].save().unwrap();
+    rewrite_summary(folder.path(), |it| BackupSummary { position: through, ..it });
+    let mut backup = open(folder.path()).unwrap();
+    assert_eq!(
+        Vec::from_iter(backup.erasures(through).unwrap().into_iter().map(|it| it.entity)),
+        ["a"]
+    );
+
+    backup.summary.is_before_edition_3 = true;
+    assert_eq!([after, through].map(|it| backup.has_false_erasures(it).unwrap()), [false, true]);
+    assert_eq!(backup.erasures(through).unwrap(), []);
+    let new = [restored(&backup, restore_of(&backup, through), &spec(0, 1))];
+    assert_eq!(histories(&new, after), histories(&old, after));
 }
 
 #[test]

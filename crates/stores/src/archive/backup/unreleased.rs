@@ -101,9 +101,12 @@ pub(super) fn open(location: &Location) -> Result<Option<Backup>> {
         attributes,
         mixed_after: None,
         is_verified: true,
+        is_settled: true,
+        is_before_edition_3: true,
+        restored_from: None,
         caveats: Default::default(),
     };
-    Ok(Some(Backup { summary, needs_vouch: false, shards }))
+    Ok(Some(Backup { summary, needs_vouch: false, left_out: Vec::new(), shards }))
 }
 
 fn open_shard(location: &Location, buckets: Buckets) -> Result<SavedShard> {
@@ -135,5 +138,6 @@ fn open_shard(location: &Location, buckets: Buckets) -> Result<SavedShard> {
         dates: Default::default(),
         is_readable_in_place: false,
         may_have_ledger: false,
+        may_have_markers: false,
     })
 }
