@@ -9,7 +9,9 @@ import httpx
 import pytest
 import yaml
 
+from addresses import own_address
 from harness import BINARY, PATIENCE, ROOT, Cluster, Process, eventually
+from test_postgres import Small
 from tools import promtool
 
 DEPLOY = ROOT / "deploy"
@@ -105,18 +107,32 @@ def test_the_alerts_name_real_metrics_and_real_entries_of_the_runbook(scrape):
             assert rule["alert"] in entries[rule["annotations"]["runbook"].split("#")[1]]
 
 
+def unit_command(name, configuration, data, options=""):
+    [command] = re.findall(r"^ExecStart=(.*)", (DEPLOY / "meridian@.service").read_text(), re.M)
+    places = {"/usr/local/bin/meridian": BINARY, "/etc/meridian": configuration, "%i": name}
+    for old, new in ({"/var/lib/meridian/%i": data, "$MERIDIAN_OPTIONS": options} | places).items():
+        command = command.replace(old, str(new))
+    return command.split()
+
+
 def test_the_command_in_the_systemd_unit_serves_and_stops_cleanly(tmp_path):
     with Cluster.alone(tmp_path) as alone:
         [name] = alone.nodes
-    [command] = re.findall(r"^ExecStart=(.*)", (DEPLOY / "meridian@.service").read_text(), re.M)
-    places = {"/usr/local/bin/meridian": BINARY, "/etc/meridian": alone.dir, "%i": name}
-    for old, new in ({"/var/lib/meridian/%i": alone.dir} | places).items():
-        command = command.replace(old, str(new))
-    with Process(command.split(), tmp_path / "unit.log") as node:
+    with Process(unit_command(name, alone.dir, alone.dir), tmp_path / "unit.log") as node:
         node.until_logged('"message":"this node serves clients"')
         eventually("it is ready", lambda: httpx.get(f"{alone.url()}/readyz").status_code == 200)
         node.signal(signal.SIGTERM)
         assert node.child.wait(PATIENCE) == 0
+
+
+def test_the_systemd_unit_starts_a_machine_that_the_cluster_file_lacks(tmp_path, stack):
+    cluster = Small(tmp_path, stack, url=None).found()
+    join = f"--join {cluster.nodes['main']['api']}"
+    command = unit_command("east-2", tmp_path, tmp_path / "new", join)
+    node = stack.enter_context(Process(command, tmp_path / "unit.log"))
+    node.until_logged("waiting for `meridian node add`")
+    cluster.run("node", "add", f"east={own_address()}", "--spare")
+    node.until_logged('"message":"this node serves clients"')
 
 
 def test_bash_completes_commands_and_their_options():

@@ -29,11 +29,12 @@ pub(super) async fn await_newcomers(
             .min_by_key(|it| Reverse(version(it)))
             .unwrap_or_default();
         let seed = &status.cluster.nodes()[seed].api;
+        let secrets = if cluster.is_secure() { " --secrets DIR --token-file FILE" } else { "" };
         let silent = newcomers.iter().filter(|node| answers().all(|it| it.name != node.name));
         let mut lines = Vec::from_iter(silent.map(|NodeConfig { name, api, .. }| {
             format!(
                 "Waiting for {name} at {api}. Start it there:\n  \
-                 meridian start --join {seed} --node {name} --dir DIR"
+                 meridian start --join {seed} --node {name} --dir DIR{secrets}"
             )
         }));
         let is_new = |name: &String| newcomers.iter().any(|node| node.name == *name);
