@@ -5,11 +5,11 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use meridian_model::codec::RawBytes;
 use meridian_model::{
-    Decline, Field, Mark, Precedence, Value, ValueRef, codec, cost, erasure, limits,
+    Decline, Field, Key, Mark, Precedence, Rules, Value, ValueRef, codec, cost, erasure, limits,
 };
 use meridian_protocol::flat::{
     FlatCondition, FlatEdit, FlatField, FlatIntent, FlatTarget, FlatTest, FlatTransaction,
-    GroupKind, Rows,
+    FlatWrite, GroupKind, Rows,
 };
 use meridian_protocol::planted::Bug;
 
@@ -20,8 +20,7 @@ use crate::budget::BudgetExceeded;
 pub struct InputValues<'a, 'block> {
     pub transaction: &'a FlatTransaction<'block>,
     pub values: &'a [Option<ValueRef<'a>>],
-    /// See [`FoldLayout::guards_reserved_keys`](meridian_protocol::records::FoldLayout::guards_reserved_keys).
-    pub guards_reserved_keys: bool,
+    pub rules: Rules,
 }
 
 /// Why a transaction with no conflicts still does not commit.
@@ -43,6 +42,8 @@ pub struct WriteBuffer {
     writes: Vec<u8>,
     /// Of the write that is being encoded.
     changes: Vec<u8>,
+    /// After a decline: the entities from which its values were copied.
+    pub(crate) copied_from: Vec<Key>,
 }
 
 /// What one intent does to its entity, or to one attribute of it.
@@ -51,6 +52,8 @@ struct ResolvedEdit<'a> {
     removes: bool,
     set_as_of: Option<Mark>,
     change: Option<(&'a str, Option<ValueRef<'a>>)>,
+    /// The entity that its value was copied from, perhaps before an amount was added.
+    source: Option<&'a str>,
 }
 
 impl<'a> ResolvedEdit<'a> {
@@ -82,10 +85,22 @@ impl<'a> Draft<'a> {
         self
     }
 
-    fn last_change(&self, field: FlatField<'a>) -> Option<&ResolvedEdit<'a>> {
+    fn last_change<'s>(&'s self, field: FlatField<'s>) -> Option<&'s ResolvedEdit<'a>> {
         assert_eq!(self.indexed, self.steps.len(), "the index must cover every step");
         let last = |name| self.last.get(&(field.entity, name)).copied();
         Some(&self.steps[last(None).max(last(Some(field.attribute)))?])
+    }
+
+    /// The entities from which the values that the decline shows may have been copied.
+    fn sources_of(&mut self, decline: &Decline) -> Vec<Key> {
+        if self.steps.iter().all(|step| step.source.is_none()) {
+            return Vec::new();
+        }
+        let draft = self.indexed();
+        let sources = decline.fields().filter_map(|Field { entity, attribute }| {
+            draft.last_change(FlatField { entity, attribute })?.source
+        });
+        BTreeSet::from_iter(sources).into_iter().map(Key::from).collect()
     }
 }
 
@@ -96,23 +111,40 @@ impl<'a> InputValues<'a, '_> {
             return Err(AbortReason::TooLarge);
         }
         let mut draft = Draft::default();
-        for (index, condition) in (0..).zip(FlatCondition::each(&self.transaction.conditions)) {
-            let mut state = State { stored: self, draft: None };
-            if let FlatCondition::Group(GroupKind::AfterWrites(writes), _) = condition[0] {
-                self.apply(writes as usize, &mut draft)?;
-                state.draft = Some(draft.indexed());
-            }
-            if !state.holds(condition)? {
-                return Err(Decline::Condition { index, found: state.found_for(condition) }.into());
-            }
+        let ran = self.run(&mut draft);
+        if let Err(AbortReason::Declined(decline)) = &ran {
+            buffer.copied_from = draft.sources_of(decline);
         }
-        self.apply(self.transaction.intents.len(), &mut draft)?;
+        ran?;
         // The log reserved no more than the budget for these writes.
         let cost = draft.bytes + draft.steps.len() * cost::ATTRIBUTE_OVERHEAD;
         if cost > budget as usize {
             return Err(AbortReason::OverBudget(BudgetExceeded(cost)));
         }
         Ok(buffer.pack(&mut draft.steps))
+    }
+
+    pub(crate) fn has_false_pending_value(self) -> bool {
+        let state = State { stored: self, draft: None };
+        self.transaction.conditions.iter().any(|row| {
+            matches!(*row, FlatCondition::Test(field, test @ FlatTest::Pending(_))
+                if state.passes(field, test) == Ok(false))
+        })
+    }
+
+    /// Tests each condition, and drafts every write.
+    fn run(self, draft: &mut Draft<'a>) -> Result<(), AbortReason> {
+        for (index, condition) in (0..).zip(FlatCondition::each(&self.transaction.conditions)) {
+            let mut state = State { stored: self, draft: None };
+            if let FlatCondition::Group(GroupKind::AfterWrites(writes), _) = condition[0] {
+                self.apply(writes as usize, draft)?;
+                state.draft = Some(draft.indexed());
+            }
+            if !state.holds(condition)? {
+                return Err(Decline::Condition { index, found: state.found_for(condition) }.into());
+            }
+        }
+        self.apply(self.transaction.intents.len(), draft)
     }
 
     fn value(self, field: FlatField<'a>) -> Option<ValueRef<'a>> {
@@ -148,6 +180,7 @@ impl<'a> InputValues<'a, '_> {
                 removes: intent.remove,
                 set_as_of,
                 change: None,
+                source: None,
             });
         }
         for &(name, edit) in edits {
@@ -166,8 +199,13 @@ impl<'a> InputValues<'a, '_> {
             if bytes > limits::REQUEST_BYTES {
                 return Err(AbortReason::TooLarge);
             }
+            let source = match edit {
+                FlatEdit::Copy(source) => Some(source.entity),
+                FlatEdit::ChainedAdd(_) => draft.last_change(field).and_then(|step| step.source),
+                FlatEdit::Set(_) | FlatEdit::Remove | FlatEdit::Add(_) => None,
+            };
             let change = Some((name, value));
-            draft.steps.push(ResolvedEdit { entity, removes: false, set_as_of, change });
+            draft.steps.push(ResolvedEdit { entity, removes: false, set_as_of, change, source });
         }
         Ok(bytes)
     }
@@ -180,7 +218,7 @@ impl<'a> InputValues<'a, '_> {
         let is_inside =
             |key| self.transaction.is_in_scope(key) || Bug::WriteOutsideScope.is_planted();
         let is_reserved = |key| {
-            self.guards_reserved_keys
+            self.rules.reserves_names()
                 && erasure::is_reserved(key)
                 && !Bug::PointIntoLedger.is_planted()
         };
@@ -264,10 +302,20 @@ impl<'a> State<'a, '_, '_> {
 }
 
 impl WriteBuffer {
+    pub(crate) fn clear(&mut self) {
+        self.writes.clear();
+        self.copied_from.clear();
+    }
+
+    /// The encoding of the list of writes that have been evaluated since it was cleared.
+    pub(crate) fn writes(&self) -> &[u8] {
+        if self.writes.is_empty() { FlatWrite::NONE } else { &self.writes }
+    }
+
     /// Collapses the steps into one write for each entity: its last removal, if any, and the last
     /// value given to each attribute after that, with the last mark that was asked for.
     fn pack(&mut self, steps: &mut [ResolvedEdit<'_>]) -> &[u8] {
-        let Self { writes, changes } = self;
+        let Self { writes, changes, .. } = self;
         steps.sort_by_key(|step| step.entity);
         writes.clear();
         codec::encode_into(&steps.chunk_by(|a, b| a.entity == b.entity).count(), writes);

@@ -12,7 +12,7 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use meridian_model::api::IdempotencyKey;
-use meridian_model::{LogTime, Outcome, Position, codec};
+use meridian_model::{Key, LogTime, Outcome, Position, Rules, codec};
 use meridian_protocol::flat::{FlatVerdict, FlatWrite};
 use meridian_protocol::planted::Bug;
 use meridian_protocol::{CorrelationId, DenialReason};
@@ -29,42 +29,66 @@ pub(crate) enum StoredOutcome {
     /// The encoding of any other result, [abridged](Outcome::abridged). Zeros fill the place of
     /// any values that have been dropped, since quotas go by its length.
     Other(Box<Bytes>),
+    /// The same for a decline, after the list that it has as its [`CopiedFrom`].
+    Traced(Box<Bytes>),
 }
+
+/// The entities from which a decline's values were copied. `None` under rules that do not
+/// [trace copies](Rules::traces_copies), when it may be any.
+pub(crate) type CopiedFrom<'a> = Option<&'a [Key]>;
 
 impl StoredOutcome {
     /// `None` for a denial that leaves the id free, to be sent again.
-    fn of(result: Result<&Outcome, &DenialReason>) -> Option<Self> {
+    fn of(result: Result<&Outcome, &DenialReason>, copied_from: CopiedFrom<'_>) -> Option<Self> {
         let result = match result {
             Ok(Outcome::Committed { position }) => return Some(Self::Committed(*position)),
             Ok(outcome) => Ok(outcome.abridged()),
             Err(DenialReason::TooLarge) => Err(DenialReason::TooLarge),
             Err(_) => return None,
         };
-        Some(Self::Other(Box::new(codec::encode(&result))))
+        Some(match (&result, copied_from) {
+            (Ok(Outcome::Declined { values_omitted: false, .. }), Some(sources)) => {
+                Self::Traced(Box::new(codec::encode(&(sources, &result))))
+            }
+            _ => Self::Other(Box::new(codec::encode(&result))),
+        })
     }
 
-    fn result(&self, erasures: &[&Erasures]) -> Result<Outcome, DenialReason> {
-        match self {
-            Self::Committed(position) => Ok(Outcome::Committed { position: *position }),
-            Self::Other(bytes) => match codec::decode_prefix(bytes).expect("`of` encoded it") {
-                Ok::<Outcome, _>(it) if erasures.iter().any(|some| may_show_erased(&it, some)) => {
-                    Ok(it.without_values())
-                }
-                result => result,
-            },
-        }
+    /// The result as it is after these erasures, and where its encoding begins.
+    fn result(&self, erasures: &[&Erasures]) -> (Result<Outcome, DenialReason>, usize) {
+        let (bytes, is_traced) = match self {
+            Self::Committed(position) => {
+                return (Ok(Outcome::Committed { position: *position }), 0);
+            }
+            Self::Other(bytes) => (bytes, false),
+            Self::Traced(bytes) => (bytes, true),
+        };
+        let mut rest = &bytes[..];
+        let sources: Option<Vec<Key>> =
+            is_traced.then(|| codec::take(&mut rest).expect("`of` encoded it"));
+        let is_erased = |it: &Outcome| {
+            erasures.iter().any(|some| may_show_erased(it, sources.as_deref(), some))
+        };
+        let result = match codec::decode_prefix(rest).expect("`of` encoded it") {
+            Ok(it) if is_erased(&it) => Ok(it.without_values()),
+            result => result,
+        };
+        (result, bytes.len() - rest.len())
     }
 }
 
-fn may_show_erased(outcome: &Outcome, erasures: &Erasures) -> bool {
-    match outcome {
-        Outcome::Committed { .. } | Outcome::Expired { .. } => false,
+fn may_show_erased(outcome: &Outcome, copied_from: CopiedFrom<'_>, erasures: &Erasures) -> bool {
+    let is_erased = |entity| erasures.has_after(entity, outcome.position());
+    match (outcome, copied_from) {
+        (Outcome::Committed { .. } | Outcome::Expired { .. }, _) => false,
         // Each value was committed to the entity that its conflict names.
-        Outcome::Rejected { position, conflicts, .. } => {
-            conflicts.iter().any(|it| erasures.has_after(&it.entity, *position))
+        (Outcome::Rejected { conflicts, .. }, _) => {
+            conflicts.iter().any(|it| is_erased(&it.entity))
         }
-        // Its own writes may have copied a value from an entity that it does not name.
-        Outcome::Declined { position, .. } => erasures.has_any_after(*position),
+        (Outcome::Declined { reason, .. }, Some(sources)) => {
+            reason.fields().map(|it| &it.entity).chain(sources).any(is_erased)
+        }
+        (Outcome::Declined { position, .. }, None) => erasures.has_any_after(*position),
     }
 }
 
@@ -72,17 +96,18 @@ impl MemorySize for StoredOutcome {
     fn weight(&self) -> usize {
         match self {
             Self::Committed(_) => 0,
-            Self::Other(bytes) => BOX_BYTES + bytes.len(),
+            Self::Other(bytes) | Self::Traced(bytes) => BOX_BYTES + bytes.len(),
         }
     }
 
     fn drop_erased_values(&mut self, erasures: &Erasures) {
-        let result = self.result(&[erasures]);
-        if let Self::Other(bytes) = self {
-            let mut rest = Vec::from(codec::encode(&result));
+        let (result, start) = self.result(&[erasures]);
+        if let Self::Other(bytes) | Self::Traced(bytes) = self {
+            let mut rest = bytes[..start].to_vec();
+            codec::encode_into(&result, &mut rest);
             assert!(rest.len() <= bytes.len(), "an outcome is no longer without its values");
             rest.resize(bytes.len(), 0);
-            **bytes = rest.into();
+            **bytes = Bytes::copy_from_slice(&rest);
         }
     }
 }
@@ -98,6 +123,10 @@ pub(crate) struct Outcomes {
     /// Earlier ones, until a checkpoint has finished dropping their values.
     #[serde(skip)]
     being_dropped: Arc<Erasures>,
+    /// Writes with the marker, under rules that reserve no names. A hub may yet learn that those
+    /// were [not their rules](meridian_model::Cluster::unstated_rules).
+    #[serde(skip)]
+    mere_removals: Erasures,
 }
 
 impl Outcomes {
@@ -105,7 +134,9 @@ impl Outcomes {
     pub(crate) fn lookup(&self, key: &IdempotencyKey) -> Option<Result<Outcome, DenialReason>> {
         match self.table.lookup(key) {
             DedupResult::New => None,
-            DedupResult::Seen(first) => Some(first.result(&[&self.erasures, &self.being_dropped])),
+            DedupResult::Seen(first) => {
+                Some(first.result(&[&self.erasures, &self.being_dropped]).0)
+            }
             DedupResult::Reused => Some(Err(DenialReason::IdReused)),
             DedupResult::TooOld => Some(Err(DenialReason::TooOld)),
         }
@@ -118,20 +149,35 @@ impl Outcomes {
         key: &IdempotencyKey,
         correlation_id: CorrelationId,
         result: Result<&Outcome, &DenialReason>,
+        copied_from: CopiedFrom<'_>,
     ) -> Result<(), DenialReason> {
         let has_room = !self.refusals.covers(key, correlation_id)
-            && StoredOutcome::of(result).is_none_or(|stored| self.table.has_room(key, &stored));
+            && StoredOutcome::of(result, copied_from)
+                .is_none_or(|stored| self.table.has_room(key, &stored));
         if has_room { Ok(()) } else { Err(self.table.over_quota(key)) }
     }
 
     #[inline]
-    pub(crate) fn note_write(&mut self, position: Position, write: FlatWrite<'_>) {
+    pub(crate) fn note_write(&mut self, position: Position, write: FlatWrite<'_>, rules: Rules) {
         if write.is_erasure() && !Bug::KeepErasedOutcomes.is_planted() {
-            self.erasures.add(String::from_utf8_lossy(write.entity).into(), position);
+            let list =
+                if rules.reserves_names() { &mut self.erasures } else { &mut self.mere_removals };
+            list.add(String::from_utf8_lossy(write.entity).into(), position);
         }
     }
 
-    pub(crate) fn record(&mut self, time: LogTime, key: &IdempotencyKey, verdict: &FlatVerdict) {
+    /// Takes every write with the marker so far for an erasure.
+    pub(crate) fn reserve_names(&mut self) {
+        self.erasures.add_all(&std::mem::take(&mut self.mere_removals));
+    }
+
+    pub(crate) fn record(
+        &mut self,
+        time: LogTime,
+        key: &IdempotencyKey,
+        verdict: &FlatVerdict,
+        copied_from: CopiedFrom<'_>,
+    ) {
         let FlatVerdict { position, caller, result, .. } = verdict;
         let is_first = match result {
             Ok(outcome) => outcome.position() == *position,
@@ -142,7 +188,7 @@ impl Outcomes {
         };
         if !is_first {
             self.table.touch(time, key);
-        } else if let Some(stored) = StoredOutcome::of(result.as_ref()) {
+        } else if let Some(stored) = StoredOutcome::of(result.as_ref(), copied_from) {
             self.table.insert(time, key, stored);
         }
     }

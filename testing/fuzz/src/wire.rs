@@ -3,7 +3,7 @@
 use meridian_model::{Format, LogId, codec};
 use meridian_protocol::disk::TapeId;
 use meridian_protocol::records::{
-    Batch, Block, CommitBatch, FeedBatch, Fold, Proposal, VerdictBatch,
+    Batch, Block, CommitBatch, FeedBatch, FoldRecord, Proposal, VerdictBatch,
 };
 use meridian_server::{Hello, open_frame};
 use serde::Serialize;
@@ -60,7 +60,7 @@ pub(crate) const RECORD: FuzzTarget = FuzzTarget {
             survives::<Batch>,
             survives::<Block>,
             survives::<Proposal>,
-            survives::<Fold>,
+            survives::<FoldRecord>,
             survives::<VerdictBatch>,
             survives::<CommitBatch>,
             survives::<FeedBatch>,

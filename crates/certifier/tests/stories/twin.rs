@@ -115,11 +115,21 @@ impl Twin {
             stored.insert(FieldRef::to_owned(*field), value);
         }
         let conflicts = Conflict::latest(conflicts);
-        if !conflicts.is_empty() {
-            let is_truncated = was_truncated || Conflict::are_truncated(&conflicts);
-            return Err(Stop::Rejected(conflicts, is_truncated));
+        let mut assumes_wrongly = false;
+        for condition in &transaction.conditions {
+            condition.visit(&mut |field, test| {
+                assumes_wrongly |= matches!(test, Test::Pending(assumed)
+                    if format!("{assumed:?}") != format!("{:?}", stored[field]));
+            });
         }
-        Draft { stored, ..Draft::default() }.evaluate(transaction, *budget as usize)
+        match (Draft { stored, ..Draft::default() }).evaluate(transaction, *budget as usize) {
+            declined @ Err(Stop::Declined(_)) if assumes_wrongly => declined,
+            _ if !conflicts.is_empty() => {
+                let is_truncated = was_truncated || Conflict::are_truncated(&conflicts);
+                Err(Stop::Rejected(conflicts, is_truncated))
+            }
+            result => result,
+        }
     }
 
     fn overtaken(&self, read: &Read, spending: &mut Spending) -> Result<Vec<Conflict>, Stop> {

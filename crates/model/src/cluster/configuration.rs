@@ -39,6 +39,9 @@ pub struct Configuration {
     /// While an upgrade is being finished: the edition that is required, and not yet written.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub next_edition: Option<Edition>,
+    /// An upgrade went from edition 2 to a later one than 3, so release 0.4.0 has decided no fold.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub skipped_third_edition: bool,
     /// How far the last purge that has ended went.
     #[serde(default, skip_serializing_if = "Position::is_zero")]
     pub purged_through: Position,

@@ -21,7 +21,9 @@ pub use file::{Attributes, ClusterFile, ClusterId, IndexKind, NodeConfig, RoleNa
 pub use peer::{Peer, StoreKind};
 pub use sets::{SetStage, ShardSet};
 
-use crate::{Bucket, Credentials, Edition, Editions, Lane, Position, Region, Shard, Stripe, codec};
+use crate::{
+    Bucket, Credentials, Edition, Editions, Lane, Position, Region, Rules, Shard, Stripe, codec,
+};
 
 /// The merger's voters all talk to each other, so there cannot be many.
 const MAX_REGIONS: usize = 5;
@@ -62,6 +64,7 @@ impl Cluster {
         let config = Configuration {
             retention: None,
             next_edition: None,
+            skipped_third_edition: false,
             purged_through: Position::ZERO,
             version: Version::default(),
             hosts: Vec::new(),
@@ -128,6 +131,18 @@ impl Cluster {
             required: self.config.next_edition.map_or(written, |it| it.max(written)),
             written,
         }
+    }
+
+    /// The rules for the folds that state none, which are those from before edition 4.
+    ///
+    /// Only release 0.4.0 takes a cluster to edition 3, and it applies its own rules to every fold.
+    /// So this is the same for as long as a later build runs the cluster. A node with an empty or an
+    /// old disk may take it for [`Rules::SECOND`], until it has the log's configuration.
+    pub fn unstated_rules(&self) -> Rules {
+        let Editions { required, written } = self.editions();
+        let has_met_third = required == Edition::THIRD
+            || (written >= Edition::THIRD && !self.config.skipped_third_edition);
+        if has_met_third { Rules::THIRD } else { Rules::SECOND }
     }
 
     pub fn configuration(&self) -> &Configuration {

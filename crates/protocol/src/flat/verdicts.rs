@@ -10,7 +10,7 @@ use super::cursor::Cursor;
 use super::{FlatKey, FlatProposal};
 use crate::DenialReason;
 use crate::OrUnreadable;
-use crate::records::{FoldLayout, ReplyTo, Watermark};
+use crate::records::{FoldLayout, ReplyTo, StatedRules, Watermark};
 
 #[derive(Clone, Debug, Default, PartialEq)]
 pub struct FlatVerdictBatch {
@@ -19,6 +19,7 @@ pub struct FlatVerdictBatch {
     pub verdicts: Vec<FlatVerdict>,
     pub import: Option<String>,
     pub date: Trailing<Date>,
+    pub stated: Trailing<StatedRules>,
     /// The whole batch, as its tape holds it.
     pub record: Bytes,
 }
@@ -56,8 +57,8 @@ impl FlatVerdictBatch {
         };
         let mut verdicts = Vec::new();
         (0..count).for_each(|_| verdicts.push(verdict().or_unreadable()));
-        let (import, date) = codec::decode(bytes.0).or_unreadable();
-        Self { layout, horizon, verdicts, import, date, record }
+        let (import, date, stated) = codec::decode(bytes.0).or_unreadable();
+        Self { layout, horizon, verdicts, import, date, stated, record }
     }
 
     /// `verdict` must be one of this batch's, here and below.
@@ -122,7 +123,7 @@ impl<'a> FlatWrite<'a> {
 
 /// Encodes a verdict batch as its verdicts are made.
 pub struct VerdictWriter {
-    /// Its `import` and `date` may be set until it is finished.
+    /// Its `import`, `date` and `stated` may be set until it is finished.
     pub batch: FlatVerdictBatch,
     record: Vec<u8>,
     count: usize,
@@ -161,11 +162,25 @@ impl VerdictWriter {
         self.record.len() - bytes.len()..self.record.len()
     }
 
+    /// If the fold states its rules, this extends the log's hash by the whole batch.
     pub fn finish(self) -> FlatVerdictBatch {
-        let Self { batch, mut record, count } = self;
+        let Self { mut batch, mut record, count } = self;
         assert_eq!(batch.verdicts.len(), count, "every proposal has one verdict");
-        codec::encode_into(&(&batch.import, batch.date), &mut record);
+        assert!(batch.stated.is_absent() || !batch.date.is_absent(), "rules follow a date");
+        codec::encode_into(&(&batch.import, batch.date, &batch.stated), &mut record);
+        let before = codec::encoded_len(&batch.layout);
+        if !batch.stated.is_absent() {
+            batch.layout.hash.value = codec::hash(&record);
+        }
+        // A hash's encoding has no fixed length.
+        let after = codec::encoded_len(&batch.layout);
+        for range in batch.verdicts.iter_mut().flat_map(|it| [&mut it.key, &mut it.writes]) {
+            *range = range.start - before + after..range.end - before + after;
+        }
         // A tape counts only a record's length, so it must have no spare room.
-        FlatVerdictBatch { record: Bytes::copy_from_slice(&record), ..batch }
+        let mut exact = Vec::with_capacity(record.len() - before + after);
+        codec::encode_into(&batch.layout, &mut exact);
+        exact.extend_from_slice(&record[before..]);
+        FlatVerdictBatch { record: exact.into(), ..batch }
     }
 }

@@ -22,7 +22,7 @@ use meridian_model::{
 use meridian_protocol::disk::{RecoveredDisk, TapeId};
 use meridian_protocol::flat::FlatVerdictBatch;
 use meridian_protocol::planted::Bug;
-use meridian_protocol::records::{BatchRun, EpochEnd, FoldLayout, FoldSpan, Watermark};
+use meridian_protocol::records::{BatchRun, EpochEnd, FoldLayout, FoldSpan, LogHash, Watermark};
 use meridian_protocol::{Effect, Message, ScreenRequest, ScreenResponse, SendTo, TapeMessage};
 use meridian_replication::{
     CommittedTape, DiskQueue, Follower, Publisher, RaftGroup, Tape, TapeSource,
@@ -106,7 +106,7 @@ pub(super) struct CertifierDriver {
     filter: WriteFilter,
     /// Of the last verdict batch.
     pub(super) layout: FoldLayout,
-    /// The folds after that, which the stage has.
+    /// The folds after that, which the stage has. Those that it is to certify have no hashes yet.
     staged: VecDeque<FoldLayout>,
     /// The folds after those.
     pending: VecDeque<PendingCertification>,
@@ -176,6 +176,10 @@ impl CertifierDriver {
         self.staged.back().unwrap_or(&self.layout)
     }
 
+    fn tape_hash(&self) -> Option<LogHash> {
+        self.tape.committed().mark().map(|mark| mark.hash)
+    }
+
     /// The last fold that it needs no copy of.
     fn received(&self) -> Index {
         (self.last_staged() + self.copies.len() as u64).into()
@@ -205,8 +209,7 @@ impl CertifierDriver {
                 if self.copies.iter().map(Bytes::len).sum::<usize>() > COPIES_BYTES => {}
             TapeMessage::Records { first, records, .. } => {
                 let last = self.copies.back().map(|copy| FoldSpan::of(copy).hash);
-                let last = last.or(self.staged.back().map(|layout| layout.hash));
-                let mut last = last.or(self.tape.committed().mark().map(|mark| mark.hash));
+                let mut last = last.or(self.tape_hash().filter(|_| self.staged.is_empty()));
                 let next = self.follower.received(now, from, have, first, records).into_iter();
                 self.copies.extend(next.take_while(|it| FoldSpan::of(it).continues(&mut last)));
             }
@@ -326,6 +329,11 @@ impl CertifierDriver {
             return Vec::new();
         };
         self.rebase(now, inputs.lane, stage, disk);
+        // Such copies are from another branch, or follow other verdicts, as the marks will show.
+        if self.copies.front().is_some_and(|it| !FoldSpan::of(it).continues(&mut self.tape_hash()))
+        {
+            self.copies.clear();
+        }
         self.open_certifications(inputs);
         if self.tape.is_backed_up() {
             disk.expedite();
@@ -334,10 +342,13 @@ impl CertifierDriver {
         let (mut tasks, mut weight) = (Vec::new(), 0);
         let is_catching_up = self.has_certifier_thread && self.is_behind();
         let most = if is_catching_up { CATCH_UP_RUN_WEIGHT } else { RUN_WEIGHT };
+        // Whether a copy continues this certifier's own verdicts is known only once those are made.
+        let mut may_copy = true;
         while weight < most
             && let Some(NextFold { task, layout, horizon }) =
-                self.certify(disk).or_else(|| self.copy(inputs))
+                self.certify(disk).or_else(|| may_copy.then(|| self.copy(inputs))?)
         {
+            may_copy &= matches!(task, FoldTask::Adopt(_));
             weight +=
                 layout.weight.saturating_sub(self.staged_layout().weight).max(LEAST_FOLD_WEIGHT);
             self.window.settle(horizon);
@@ -346,13 +357,17 @@ impl CertifierDriver {
         }
         self.open_certifications(inputs);
         let can_certify = self.pending.front().is_some_and(|next| self.can_certify(next));
-        self.is_busy = weight >= most || can_certify;
+        let can_copy = !may_copy && self.next_copy(inputs.lane).is_some();
+        self.is_busy = weight >= most || can_certify || can_copy;
         tasks
     }
 
     /// Adds the verdict batch of the oldest staged fold to the tape.
     pub(super) fn append(&mut self, verdict_batch: Bytes, disk: &mut DiskQueue) -> FoldNumber {
         self.layout = self.staged.pop_front().expect("the stage decides only what it is given");
+        let span = FoldSpan::of(&verdict_batch);
+        assert!(span.continues(&mut self.tape_hash()), "each verdict batch follows the last");
+        (self.layout.parent, self.layout.hash) = (span.parent, span.hash);
         self.tape.extend([verdict_batch], disk);
         self.head().fold
     }
@@ -432,12 +447,8 @@ impl CertifierDriver {
         }
         let certification = Box::new(self.pending.pop_front()?.certification);
         let (layout, horizon) = (certification.layout().clone(), certification.horizon);
-        if self.copies.front().is_some_and(|copy| FoldSpan::of(copy).hash != layout.hash) {
-            // They are from another branch, as the marks will show.
-            self.copies.clear();
-        }
-        let task = FoldTask::Certify(certification, self.copies.pop_front());
-        Some(NextFold { task, layout, horizon })
+        self.copies.pop_front();
+        Some(NextFold { task: FoldTask::Certify(certification), layout, horizon })
     }
 
     /// The next copy, once this lane holds its batches. A region announces a position only when it
@@ -457,7 +468,7 @@ impl CertifierDriver {
         let (layout, horizon) = self.next_copy(lane)?;
         let (task, fold) = (FoldTask::Adopt(self.copies.pop_front()?), self.last_staged().next());
         let is_its_own = |it: PendingCertification| {
-            it.is_committed && it.certification.layout().hash == layout.hash
+            it.is_committed && it.certification.layout().is_laid_out_as(&layout)
         };
         if !self.pending.pop_front().is_some_and(is_its_own) {
             self.pending.clear();
@@ -467,7 +478,7 @@ impl CertifierDriver {
             let is_near = self.knows_layout() && !self.is_far_behind();
             let own = is_near.then(|| folds.committed().get(fold)).flatten();
             let proposals = own.and_then(|own| lay_out(self.staged_layout(), &own, blocks));
-            match proposals.filter(|proposals| proposals.layout == layout) {
+            match proposals.filter(|proposals| proposals.layout.is_laid_out_as(&layout)) {
                 Some(proposals) => self.filter.add_fold(&proposals),
                 None => self.filter.skip_through(layout.through),
             }

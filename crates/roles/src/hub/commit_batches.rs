@@ -236,6 +236,7 @@ mod tests {
             verdicts: (2..=400).map(verdict).collect(),
             import: Some("recipe".into()),
             date: codec::Trailing(Some(Date::from_micros(9))),
+            stated: codec::Trailing(Some(Default::default())),
         };
         let parts = FlatVerdictBatch::read(codec::encode(&batch)).commit_batches(&cluster);
         for (stripe, commit_batch) in cluster.stripes().zip(parts) {
@@ -244,7 +245,7 @@ mod tests {
                 let id = idempotency_key.id.public();
                 (!writes.is_empty()).then(|| Entry { position, origin, id, writes: writes.into() })
             };
-            let VerdictBatch { layout, horizon, verdicts, import, date } = batch.clone();
+            let VerdictBatch { layout, horizon, verdicts, import, date, .. } = batch.clone();
             let runs = Vec::from_iter((stripe == Stripe(1)).then_some(run));
             let entries = verdicts.into_iter().filter_map(entry).collect();
             let time = layout.time;

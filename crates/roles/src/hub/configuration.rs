@@ -4,7 +4,7 @@
 use std::sync::Arc;
 
 use meridian_model::cluster::{Amendment, Change};
-use meridian_model::{Cluster, Instant};
+use meridian_model::{Cluster, Instant, Rules};
 use meridian_protocol::Effect;
 use meridian_protocol::records::Fold;
 use meridian_protocol::status::LoggedConfiguration;
@@ -17,11 +17,16 @@ impl Hub {
         // A recall may have crossed a change, which the node has yet to put right.
         if self.cluster.version().includes(self.logged_version) {
             let undo = self.has_lost_retention().then_some(self.logged_retention);
+            let mut rules = self.merger.rules;
             self.merger.amend(|timeline| {
                 let mut amendment = amendment.clone();
                 amendment.changes.splice(..0, undo.map(Change::SetRetention));
-                Some(self.cluster.amend(&amendment, timeline).ok()?.encode())
+                let amended = self.cluster.amend(&amendment, timeline).ok()?;
+                // Gateways may learn that this has committed before its leader does, and act on it.
+                rules = rules.max(Rules::stated_in(amended.editions().written));
+                Some(amended.encode())
             });
+            self.merger.rules = rules;
         }
     }
 
@@ -52,6 +57,7 @@ impl Hub {
 
     pub(super) fn configure(&mut self, now: Instant, cluster: Arc<Cluster>) {
         if cluster.version() > self.cluster.version() {
+            self.merger.rules = self.merger.rules.max(Rules::stated_in(cluster.editions().written));
             self.router.configure(&cluster);
             self.stage.tell(now, StageNote::Configured(Arc::clone(&cluster)));
             self.flow.configure(&cluster);

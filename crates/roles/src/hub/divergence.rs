@@ -3,7 +3,8 @@
 //! Hubs send each other their marks, and ignore any hub whose log differs. **A hub that differs
 //! from most hubs of any region stops,** and so do its gateways. So a fork between regions stops
 //! both sides, each of which may have acked what the other lacks, until an operator has emptied
-//! one. A single hub that differs stops only itself.
+//! one. A single hub that differs stops only itself. The marks' hashes take in the verdicts, so all
+//! this holds too for hubs that decide one log differently.
 
 use std::time::Duration;
 

@@ -3,7 +3,7 @@
 
 use meridian_log::BlockHeader;
 use meridian_model::{Index, Instant, Peer, Region};
-use meridian_protocol::records::{self, Fold};
+use meridian_protocol::records::Fold;
 use meridian_protocol::{Effect, Message, SendTo, TapeDemand};
 
 use super::{Hub, READY_BLOCKS};
@@ -57,7 +57,7 @@ impl Hub {
         let voters = &self.merger.group;
         let uncertified = voters.committed().get(self.certifier.head().fold.next());
         let folds = uncertified.as_deref().into_iter().chain(voters.gated_record());
-        let folds = Vec::from_iter(folds.map(records::read::<Fold>));
+        let folds = Vec::from_iter(folds.map(Fold::of));
         let demand = |region: Region| {
             let folded = self.certifier.layout.folded[region.index()].number;
             let named = folds.iter().filter_map(|fold| fold.through.get(region.index()));

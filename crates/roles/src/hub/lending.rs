@@ -69,7 +69,7 @@ impl VerdictStage {
                 (self.subscribers.grants, self.subscribers.has_full_shard) =
                     (grants, has_full_shard);
             }
-            StageNote::Configured(cluster) => self.subscribers.configure(&cluster),
+            StageNote::Configured(cluster) => self.configure(cluster),
         }
     }
 
@@ -196,6 +196,8 @@ impl Hub {
     }
 
     pub(super) fn on_stage_run(&mut self, now: Instant, mut stage: Box<VerdictStage>) {
+        assert!(self.stage.home.is_none(), "a hub has one stage");
+        assert!(stage.inputs.is_none(), "a stage returns only once it has run");
         self.flow.log.on_stage_run(now, stage.decided.iter().map(|it| it.verdicts).sum());
         for decided in stage.decided.drain(..) {
             let fold = self.certifier.append(decided.verdict_batch, &mut self.disk);

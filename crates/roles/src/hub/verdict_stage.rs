@@ -25,8 +25,7 @@ const CHECKPOINT_PAUSE: Duration = Duration::from_millis(1);
 
 /// How a committed fold gets its verdicts.
 pub(super) enum FoldTask {
-    /// With another certifier's verdict batch, if that has arrived.
-    Certify(Box<Certification>, Option<Bytes>),
+    Certify(Box<Certification>),
     Adopt(Bytes),
 }
 
@@ -136,9 +135,16 @@ impl VerdictStage {
     /// Starts again after `base`, from a checkpoint of the fold `restored`.
     pub(super) fn restore(&mut self, core: Certifier, restored: FoldNumber, base: FoldNumber) {
         (self.core, self.restored) = (core, restored);
+        self.core.set_unstated_rules(self.cluster.unstated_rules());
         self.core.ids_kept_for = Some(self.budget.ids_kept_for);
         (self.certified.fold, self.certified.is_known, self.certified.date) = (base, false, None);
         (self.checkpoint_at, self.checkpointing, self.checkpoint) = (None, None, None);
+    }
+
+    pub(super) fn configure(&mut self, cluster: Arc<Cluster>) {
+        self.subscribers.configure(&cluster);
+        self.core.set_unstated_rules(cluster.unstated_rules());
+        self.cluster = cluster;
     }
 
     /// Takes the next verdict batch as it is, and tells nobody.
@@ -163,10 +169,8 @@ impl VerdictStage {
 
     fn decide(&mut self, now: Instant, task: FoldTask) {
         let batch = match task {
-            FoldTask::Certify(certification, copy) => {
+            FoldTask::Certify(certification) => {
                 let batch = self.core.certify_fold(*certification);
-                let agrees = copy.is_none_or(|copy| copy == batch.record);
-                assert!(agrees, "all certifiers give the same verdicts");
                 self.pass(&batch);
                 batch
             }

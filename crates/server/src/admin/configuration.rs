@@ -28,6 +28,12 @@ pub(super) async fn amend(
     if amended.editions().check_build().is_err() {
         return Err((StatusCode::BAD_REQUEST, "this node's build lacks that edition".into()));
     }
+    // That would change the rules of the folds that state none, on each hub at another moment.
+    if amended.unstated_rules() != cluster.unstated_rules() {
+        let why =
+            "this node skips edition 3; run `upgrade finish` with the newer `meridian` command";
+        return Err((StatusCode::BAD_REQUEST, why.into()));
+    }
     tracing::info!(expects = %amendment.expects, "received an amendment to the configuration");
     for node in Agent::deciders(&cluster) {
         admin.transport.tell(node, NodeMessage::Amend(amendment.clone()));

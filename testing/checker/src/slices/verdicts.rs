@@ -6,7 +6,8 @@
 use std::collections::BTreeSet;
 
 use meridian_model::{
-    Bucket, Conflict, Decline, Field, Outcome, Position, RequestId, Value, Write, limits,
+    Bucket, Conflict, Decline, Field, Outcome, Position, RequestId, Test, Value, Write, codec,
+    limits,
 };
 
 use crate::BreachKind::{self, *};
@@ -212,7 +213,13 @@ impl VerdictCheck<'_> {
             }
             _ => Some(given) == due.as_ref(),
         };
-        if let Some((field, (at, _))) = self.observations.overtaken.first_key_value() {
+        let mut tests = transaction.conditions.iter().flat_map(rules::tests);
+        let may_assume_wrongly = tests.any(|(field, test)| {
+            matches!(test, Test::Pending(assumed)
+                if codec::encode(&before.get(field)) != codec::encode(assumed) || !before.is_sure())
+        });
+        let overtaken = self.observations.overtaken.first_key_value();
+        if let Some((field, (at, _))) = overtaken.filter(|_| !may_assume_wrongly) {
             self.fail(WrongDecline, || format!("it is due a rejection, for {field} at {at}"));
         } else if !right && before.is_sure() {
             self.fail(WrongDecline, || format!("it is due {due:?}"));

@@ -11,7 +11,8 @@ use meridian_model::{
 };
 use meridian_protocol::Message;
 use meridian_protocol::records::{
-    Batch, BatchRecord, BatchedWrite, Block, CommitBatch, FeedBatch, Fold, Proposal, VerdictBatch,
+    Batch, BatchRecord, BatchedWrite, Block, CommitBatch, FeedBatch, FoldRecord, Proposal,
+    VerdictBatch,
 };
 
 pub(crate) fn describe(formats: &mut impl FormatRegistry) {
@@ -58,7 +59,7 @@ fn records(formats: &mut impl FormatRegistry) {
     formats.shape::<BatchRecord<'static>>(Format::Records, "batch record");
     formats.shape::<Block>(Format::Records, "block");
     formats.shape::<Proposal>(Format::Records, "proposal");
-    formats.shape::<Fold>(Format::Records, "fold");
+    formats.shape::<FoldRecord>(Format::Records, "fold");
     formats.shape::<VerdictBatch>(Format::Records, "verdict_batch");
     formats.shape::<CommitBatch>(Format::Records, "commit_batch");
 

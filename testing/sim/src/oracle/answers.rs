@@ -214,7 +214,7 @@ impl Oracle {
         let (op, operation) = self.operation(OperationId::of_call(&open.call));
         // Even a first send may be answered for a copy of it.
         let first = operation.outcome.clone();
-        let is_erased = first.as_ref().is_some_and(|it| self.state.may_show_erased(it));
+        let is_erased = first.as_ref().is_some_and(|it| self.drops_values(it, &open.call, true));
         let remembered = |is_erased| first.as_ref().map(|first| as_remembered(first, is_erased));
         let logged = match told.omits_values() {
             true => [false, is_erased].map(remembered),

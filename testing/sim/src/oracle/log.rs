@@ -5,13 +5,14 @@
 
 use std::collections::{BTreeMap, VecDeque};
 
+use meridian_model::codec::Trailing;
 use meridian_model::{
-    BlockId, BlockNumber, Date, Index, LogPoint, LogTime, Origin, Position, Region, Stripe,
+    BlockId, BlockNumber, Date, Index, LogPoint, LogTime, Origin, Position, Region, Rules, Stripe,
     Timeline,
 };
 use meridian_protocol::disk::TapeId;
 use meridian_protocol::records::{
-    Batch, BatchedWrite, Block, Command, Fold, Proposal, StripeGrowth, StripeLength,
+    Batch, BatchedWrite, Block, Command, FoldRecord, Proposal, StripeGrowth, StripeLength,
 };
 use serde::de::DeserializeOwned;
 
@@ -30,6 +31,7 @@ pub(super) enum LogPosition {
 pub(super) struct FoldSpan {
     pub(super) time: LogTime,
     pub(super) date: Option<Date>,
+    pub(super) rules: Option<Rules>,
     pub(super) items: Vec<(Position, Region, LogPosition)>,
 }
 
@@ -127,7 +129,8 @@ impl GlobalLog {
     ) -> Vec<BlockId> {
         assert_eq!(number, self.fold.next(), "folds become final in order");
         self.fold = number;
-        let fold: Fold = self.durable(records, (TapeId::Folds, None), number);
+        let (fold, Trailing(rules)): FoldRecord =
+            self.durable(records, (TapeId::Folds, None), number);
         let in_order = fold.through.is_empty() || fold.time >= self.time;
         assert!(in_order, "log time goes back in fold {number}");
         self.time = self.time.max(fold.time);
@@ -164,7 +167,7 @@ impl GlobalLog {
         }
         assert!(date.is_some() || items.is_empty(), "the entries of fold {number} have no time");
         self.dates.extend(date.map(|date| (date, self.head, !items.is_empty())));
-        self.uncertified.push_back(FoldSpan { time: self.time, date, items });
+        self.uncertified.push_back(FoldSpan { time: self.time, date, rules, items });
         closed
     }
 

@@ -10,7 +10,7 @@ use std::collections::BTreeSet;
 
 use meridian_model::{
     Changes, Condition, Conflict, Decline, Edit, Field, Key, KeyScope, Name, Outcome, Position,
-    Precedence, Read, SearchRead, Selection, Test, Transaction, Value, Write, WriteIntent,
+    Precedence, Read, Rules, SearchRead, Selection, Test, Transaction, Value, Write, WriteIntent,
     WriteTarget, limits,
 };
 
@@ -26,20 +26,29 @@ pub(super) fn run(
     state: &OracleState,
     transaction: &Transaction,
     position: Position,
+    rules: Rules,
 ) -> (Outcome, Vec<Write>) {
-    let before = PriorState { state, at: position.previous(), own: &[] };
+    let before = PriorState { state, at: position.previous(), own: &[], rules };
+    let result = before.check(transaction).and_then(|()| before.writes(transaction));
+    let mut assumes_wrongly = false;
+    for condition in transaction.conditions.iter().filter(|_| rules >= Rules::FOURTH) {
+        condition.visit(&mut |field, test| {
+            assumes_wrongly |=
+                matches!(test, Test::Pending(_)) && before.test(field, test) != Ok(true);
+        });
+    }
     let mut conflicts: Vec<Conflict> =
         transaction.reads.iter().flat_map(|read| before.conflicts(read)).collect();
     conflicts.extend(transaction.searches.iter().flat_map(|search| before.phantoms(search)));
     conflicts.sort_by(|a, b| (&a.entity, &a.attribute).cmp(&(&b.entity, &b.attribute)));
     conflicts.dedup();
-    if !conflicts.is_empty() {
+    if !conflicts.is_empty() && (result.is_ok() || !assumes_wrongly) {
         // A long list ends with the conflict that takes it past its limit.
         let end = (1..conflicts.len()).find(|end| Conflict::are_truncated(&conflicts[..*end]));
         conflicts.truncate(end.unwrap_or(conflicts.len()));
         return (Outcome::rejected(position, conflicts), Vec::new());
     }
-    match before.check(transaction).and_then(|()| before.writes(transaction)) {
+    match result {
         Ok(writes) => (Outcome::Committed { position }, writes),
         Err(reason) => (Outcome::declined(position, reason), Vec::new()),
     }
@@ -51,6 +60,7 @@ struct PriorState<'a> {
     state: &'a OracleState,
     at: Position,
     own: &'a [SerialEdit],
+    rules: Rules,
 }
 
 impl PriorState<'_> {
@@ -209,7 +219,8 @@ impl PriorState<'_> {
                 Some(Value::String(key))
                     if !key.is_empty()
                         && key.len() <= limits::KEY_BYTES
-                        && !key.starts_with(limits::RESERVED_PREFIX)
+                        && (self.rules < Rules::THIRD
+                            || !key.starts_with(limits::RESERVED_PREFIX))
                         && is_inside(key_scope, &key) =>
                 {
                     key

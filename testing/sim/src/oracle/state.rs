@@ -41,8 +41,12 @@ impl OracleState {
             Outcome::Declined { .. } => self.histories.keys().collect(),
             _ => Vec::new(),
         };
-        let mut writes = sources.into_iter().filter_map(|it| self.histories.get(it)).flatten();
-        writes.any(|(at, write)| *at > outcome.position() && write.is_erasure())
+        sources.into_iter().any(|it| self.is_erased_after(it, outcome.position()))
+    }
+
+    pub(super) fn is_erased_after(&self, entity: &Key, position: Position) -> bool {
+        let mut writes = self.histories.get(entity).into_iter().flatten();
+        writes.any(|(at, write)| *at > position && write.is_erasure())
     }
 
     /// As it would be after a purge through this position.

@@ -24,7 +24,7 @@ use serde::{Deserialize, Serialize};
 pub use sets::SetPlan;
 
 use super::{Cluster, Membership, Move, NodeConfig, Peer, RoleName, Stage, StoreKind, Version};
-use crate::{Edition, Editions, Position, Region, Shard, Timeline};
+use crate::{Edition, Editions, Position, Region, Rules, Shard, Timeline};
 
 /// A name goes into certificates, hellos and the paths of archives.
 const MAX_NAME_BYTES: usize = 253;
@@ -171,6 +171,7 @@ impl Cluster {
             }
             Change::WriteEdition(edition) => {
                 allow!(self.config.next_edition == Some(edition), "edition {edition} is not next");
+                self.config.skipped_third_edition = self.unstated_rules() < Rules::THIRD;
                 (self.config.file.edition, self.config.next_edition) = (edition, None);
                 Ok(())
             }

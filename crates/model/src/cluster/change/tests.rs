@@ -56,6 +56,22 @@ fn a_cluster_of_the_first_edition_goes_on_in_the_second_and_can_be_upgraded() {
 }
 
 #[test]
+fn no_upgrade_changes_the_rules_of_the_folds_that_state_none() {
+    let upgrades =
+        [(2, &[4, 5][..], Rules::SECOND), (2, &[3, 4], Rules::THIRD), (3, &[4], Rules::THIRD)];
+    for (founded, editions, due) in upgrades {
+        let file = ClusterFile::compact(ClusterId(1), &["east"], 3, 1);
+        let mut cluster = Cluster::new(ClusterFile { edition: Edition(founded), ..file }).unwrap();
+        for edition in editions.iter().copied().map(Edition) {
+            for change in [Change::RequireEdition(edition), Change::WriteEdition(edition)] {
+                cluster.apply(&change).unwrap();
+                assert_eq!(Cluster::decode(&cluster.encode()).unwrap().unstated_rules(), due);
+            }
+        }
+    }
+}
+
+#[test]
 fn one_amendment_cannot_both_require_an_edition_and_write_it() {
     let file = ClusterFile::compact(ClusterId(1), &["east"], 3, 1);
     let old = Cluster::new(ClusterFile { edition: Edition(2), ..file }).unwrap();
