@@ -136,6 +136,25 @@ fn a_request_is_invalid_in_every_send_only_if_its_stamp_is_of_this_log() {
 }
 
 #[test]
+fn a_reserved_name_is_not_invalid_in_every_send_since_an_earlier_release_took_it() {
+    let mut gateway = TestGateway::new(cluster(3, 1, 1));
+    hear(&mut gateway, 1, stamp(10, 7), RegionHealth::Open);
+    let (mut by_key, mut by_name) = (set(1), set(1));
+    by_key.writes[0].target = meridian_model::WriteTarget::Key("_meridian/a".into());
+    by_name.writes[0].edits[0].0 = "_meridian/a".into();
+    let mut and_worse = by_name.clone();
+    and_worse.writes.extend(by_key.writes.iter().cloned());
+    and_worse.writes[1].edits.clear();
+    let plain = write("_meridian/a", 1, Ack::Global);
+    let calls = [plain, transact(by_key), transact(by_name), transact(and_worse)];
+    for (call, is_final) in calls.into_iter().zip([false, false, false, true]) {
+        gateway.call(with(stamp(1, 1), call));
+        let error = gateway.result().unwrap().unwrap_err();
+        assert_eq!((error.code, error.in_every_send), (Code::Invalid, is_final));
+    }
+}
+
+#[test]
 fn a_resend_that_calls_itself_settled_is_invalid_only_in_that_send() {
     let mut gateway = TestGateway::new(cluster(3, 1, 1));
     hear(&mut gateway, 1, stamp(10, 7), RegionHealth::Open);

@@ -115,7 +115,8 @@ fn validate(
 ) -> Result<(), Error> {
     let cluster = region.cluster();
     call.validate(cluster.attributes()).map_err(|error| Error {
-        in_every_send: is_judged_alike_in_every_send(call, region.view()),
+        in_every_send: is_judged_alike_in_every_send(call, region.view())
+            && call.was_always_invalid(cluster.attributes()),
         ..error
     })?;
     if let Call::Writes { writes, .. } = call {
