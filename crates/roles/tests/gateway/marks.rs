@@ -67,6 +67,41 @@ fn no_mark_or_erasure_is_logged_until_edition_3_is_written() {
 }
 
 #[test]
+fn a_gateway_that_may_have_missed_an_upgrade_neither_drops_marks_nor_calls_them_invalid() {
+    for has_missed_it in [true, false] {
+        let file = ClusterFile { edition: Edition::SECOND, ..cluster(1, 1, 1) };
+        let mut gateway = open(file.clone(), minute(1), minute(1));
+        let input = |it: &mut TestGateway, input| it.role.step(it.now, input, &mut Vec::new());
+        input(&mut gateway, Input::ConfirmedThrough(LogTime::ZERO));
+        gateway.call(scan_at(1).into_call(Ack::Global));
+        assert_eq!(gateway.result().unwrap().unwrap_err().code, Code::Unavailable);
+        let (filter, at) = (KeyFilter::default(), api::At::Recent);
+        let (after, after_attribute, for_watch) = (None, None, false);
+        gateway.call(Call::Scan {
+            filter,
+            after,
+            after_attribute,
+            limit: 9,
+            at,
+            for_watch,
+            marks: true,
+        });
+        assert!(gateway.tick().queries.is_empty() && gateway.ended().is_empty());
+        if has_missed_it {
+            let upgraded = Cluster::new(ClusterFile { edition: Edition::THIRD, ..file }).unwrap();
+            input(&mut gateway, Input::Configured(upgraded.into()));
+        } else {
+            input(&mut gateway, Input::ConfirmedThrough(LogTime::from_micros(1)));
+        }
+        let queries = format!("{:?}", gateway.tick().queries);
+        assert!(
+            queries.contains(if has_missed_it { "ScanWithMarks {" } else { "Scan {" }),
+            "{queries}"
+        );
+    }
+}
+
+#[test]
 fn a_time_is_refused_only_if_it_is_far_ahead_of_both_the_log_and_the_regions_hubs() {
     // The log's date stands still in a region that is cut off, and the hubs' clocks may be slow.
     for (log_date, hubs_date) in [(60, 60), (1, 60), (60, 1)] {

@@ -51,7 +51,9 @@ pub(super) fn require_rising(transaction: &Transaction) -> Result<(), Error> {
 
 fn require_third_edition(features: &str, region: &HomeRegion) -> Result<(), Error> {
     let Editions { required, written } = region.cluster().editions();
-    if required < Edition::THIRD {
+    if region.may_have_missed(Edition::THIRD) {
+        Err(unavailable("this gateway has yet to confirm its configuration"))
+    } else if required < Edition::THIRD {
         Err(Error::invalid(format!(
             "{features} need edition 3 of the formats, and this cluster writes edition {written}; \
              upgrade every node, and run `meridian upgrade finish`"

@@ -162,7 +162,7 @@ impl HomeRegion {
     }
 
     pub(crate) fn configure(&mut self, cluster: Arc<Cluster>) {
-        self.cluster = cluster;
+        (self.cluster, self.has_news) = (cluster, true);
     }
 
     pub(crate) fn on_confirmed(&mut self, through: LogTime) {

@@ -7,7 +7,7 @@
 use std::time::Duration;
 
 use meridian_model::api::{Ack, At, Code, Error, IdempotencyKey};
-use meridian_model::{Bookmark, Date, Instant, LogId, LogPoint, LogTime, Position};
+use meridian_model::{Bookmark, Date, Edition, Instant, LogId, LogPoint, LogTime, Position};
 use meridian_model::{SealedBlock, Transaction};
 use meridian_protocol::planted::Bug;
 use meridian_protocol::timing::{HEARTBEAT, INDEX_LEASE};
@@ -35,6 +35,8 @@ pub(crate) struct Needs<'a> {
     pub follows_zero: bool,
     /// An index that this gateway has yet to hear of could answer it otherwise.
     pub latest_indexes: bool,
+    /// It is answered otherwise once this edition is required.
+    pub edition: Option<Edition>,
 }
 
 #[derive(Clone, Copy, Default, PartialEq, Eq)]
@@ -109,7 +111,10 @@ impl HomeRegion {
         if self.await_log(waiter, needs, is_known)? {
             return Ok(None);
         }
-        if self.await_seal(waiter.bookmark, needs) || self.await_indexes(waiter.bookmark, needs) {
+        if self.await_seal(waiter.bookmark, needs)
+            || self.await_indexes(waiter.bookmark, needs)
+            || needs.edition.is_some_and(|it| self.may_have_missed(it))
+        {
             self.await_news(waiter.id);
             return Ok(None);
         }
@@ -330,6 +335,15 @@ impl HomeRegion {
         self.sealed.want_news();
         self.wakes_at_heartbeat = true;
         true
+    }
+
+    /// Whether the cluster may have this edition, though the gateway's configuration lacks it. A node
+    /// with an empty or an old disk starts from one that may be long out of date.
+    pub(crate) fn may_have_missed(&self, edition: Edition) -> bool {
+        self.cluster.editions().required < edition
+            && (self.confirmed_through == LogTime::ZERO
+                || !self.view.has_progress()
+                || self.view.time() - self.confirmed_through > INDEX_LEASE)
     }
 
     /// Returns whether a call must wait until the configuration's indexes are known to be the

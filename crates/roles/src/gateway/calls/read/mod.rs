@@ -13,7 +13,7 @@ mod search;
 
 use meridian_model::api::{At, Code, Error, PageToken, Reply};
 use meridian_model::query::{QueryAnswer, QueryError};
-use meridian_model::{Cluster, Position};
+use meridian_model::{Cluster, Edition, Position};
 
 pub(super) use self::get::{Get, Link};
 pub(super) use self::history::History;
@@ -52,6 +52,11 @@ pub(super) trait Question: Send {
     fn empty(&self) -> Reply;
 
     fn leeway(&self, cx: &Context) -> Leeway;
+
+    /// See [`Needs::edition`].
+    fn edition(&self) -> Option<Edition> {
+        None
+    }
 
     /// See [`Needs::latest_indexes`].
     fn needs_latest_indexes(&self, _: &Cluster) -> bool {
@@ -126,7 +131,8 @@ impl<Q: Question> Read<Q> {
         let (at, page) = (self.wanted(), self.page.as_ref().map(|it| (it.log, it.point)));
         let latest_indexes =
             page.is_none() && self.question.needs_latest_indexes(cx.region.cluster());
-        let needs = Needs { at, page, latest_indexes, ..Needs::default() };
+        let edition = self.question.edition();
+        let needs = Needs { at, page, latest_indexes, edition, ..Needs::default() };
         let position = match cx.catch_up(&needs) {
             // The stores have an import in place of position 0, but that was empty.
             Err(Error { code: Code::TooOld, .. }) if at == At::Exactly(Position::ZERO) => {

@@ -38,6 +38,10 @@ impl Scan {
 impl Question for Scan {
     const IS_KEPT_FOR_PAGES: bool = true;
 
+    fn edition(&self) -> Option<Edition> {
+        self.marks.then_some(Edition::THIRD)
+    }
+
     fn plan(&mut self, cluster: &Cluster, _: Option<&PageCursor>) -> Result<ShardParts, Error> {
         self.kept = None;
         Ok(self.plan_for(cluster, StoreKind::Kv))
