@@ -86,7 +86,7 @@ groups:
         for: 2m
         labels: {severity: critical}
         annotations:
-          summary: "{{ $labels.role }} on {{ $labels.instance }} holds data that may be from another log, and does not answer."
+          summary: "{{ $labels.role }} on {{ $labels.instance }} holds entries or verdicts that may differ from the other copies', and does not answer."
           runbook: docs/operations/runbook.md#the-global-log-has-forked
 
       - alert: MeridianOldDisks

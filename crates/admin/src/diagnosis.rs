@@ -236,7 +236,8 @@ impl Cause {
                 "bringing-up-a-secured-cluster",
             ),
             Self::Diverged => remedy(
-                "The global log on {who} differs from other copies, and is not being served",
+                "The global log on {who} differs from other copies, in its entries or its verdicts, \
+                 and is not being served",
                 "Either side may hold the only copy of acked writes, so copy folders before you \
                  empty any. If the wrong disks are mounted, mount the right ones. Otherwise choose \
                  which side to keep, as the runbook describes.",

@@ -1,20 +1,30 @@
 //! A rolling upgrade, as the commands and the console show it; and finishing one.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
-use anyhow::{Result, bail, ensure};
-use meridian_model::{Cluster, Edition};
+use anyhow::{Context, Result, bail, ensure};
+use meridian_model::cluster::Change;
+use meridian_model::{Cluster, Edition, Key, Position, StoreKind, erasure};
+use meridian_protocol::AdminCommand;
+use meridian_protocol::status::LogCheck;
+use meridian_server::LOOKALIKES_PATH;
+use meridian_server::backups::ArchiveCopy;
 use meridian_steward::{Upgrade, UpgradePhase, UpgradeStep};
 use serde::Serialize;
 use tokio::time::{Instant, sleep};
 
-use crate::{ClusterStatus, POLL, amend};
+use crate::archives::{for_shards, host_of, latest};
+use crate::{ClusterStatus, POLL, amend, http, send_command};
 
 /// How long a node may be silent, or take to save a change, before finishing gives up.
 const PATIENCE: Duration = Duration::from_secs(10);
+/// How long an archive may take to save, and then to search all of its postings.
+const SAVING: Duration = Duration::from_secs(60);
+const SEARCH: Duration = Duration::from_secs(3_600);
 const LISTED_NODES: usize = 5;
+const LISTED_KEYS: usize = 20;
 
 #[derive(Clone, Debug, Serialize)]
 pub struct UpgradeSummary {
@@ -50,8 +60,12 @@ impl UpgradeSummary {
     }
 }
 
-/// Returns the status at the end, and whether anything had to change.
-pub async fn finish_upgrade(cluster: &Arc<Cluster>) -> Result<(ClusterStatus, bool)> {
+/// Returns the status at the end, and whether anything had to change. Unless the operator `vouches`,
+/// it refuses a cluster of edition 2 that has writes which would pass for erasures.
+pub async fn finish_upgrade(
+    cluster: &Arc<Cluster>,
+    vouches: bool,
+) -> Result<(ClusterStatus, bool)> {
     let (mut cluster, mut since, mut has_changed) = (Arc::clone(cluster), Instant::now(), false);
     loop {
         let status = ClusterStatus::take(&cluster).await;
@@ -79,6 +93,11 @@ pub async fn finish_upgrade(cluster: &Arc<Cluster>) -> Result<(ClusterStatus, bo
                 ensure!(is_early, refusal("some nodes lack the latest configuration", &nodes));
             }
             UpgradeStep::Make(change) => {
+                // Every node runs this release now, and takes no more such writes.
+                let is_first = editions.required == Edition::SECOND;
+                if is_first && !vouches && change == Change::RequireEdition(Edition::NEWEST) {
+                    require_no_lookalikes(&cluster).await?;
+                }
                 // The nodes' answers justify it only for the configuration that they were asked by.
                 let draft = |now: &Cluster| {
                     Ok(Vec::from_iter((now.version() == cluster.version()).then(|| change.clone())))
@@ -90,6 +109,54 @@ pub async fn finish_upgrade(cluster: &Arc<Cluster>) -> Result<(ClusterStatus, bo
         }
         sleep(POLL).await;
     }
+}
+
+async fn require_no_lookalikes(cluster: &Arc<Cluster>) -> Result<()> {
+    let found = lookalikes(cluster)
+        .await
+        .context("cannot tell whether any write would pass for an erasure. Nothing was changed")?;
+    let listed = Vec::from_iter(found.iter().take(LISTED_KEYS).map(|key| format!("{key:?}")));
+    ensure!(
+        found.is_empty(),
+        "some writes under names that are now reserved would pass for erasures: those to {}{}. A \
+         key that begins with {:?} would have a restore erase the entity that it names; remove it \
+         through a node of release 0.3.0. Any other was removed with the attribute {:?}, so its \
+         earlier history is hidden, and a purge deletes that; save what you need of it through \
+         0.3.0. Then run this again, with --vouch if need be. Nothing was changed",
+        listed.join(", "),
+        if found.len() > listed.len() { " and others" } else { "" },
+        erasure::LEDGER_PREFIX,
+        erasure::MARKER,
+    );
+    Ok(())
+}
+
+async fn lookalikes(cluster: &Arc<Cluster>) -> Result<BTreeSet<Key>> {
+    let end = latest(cluster).await?.position;
+    let search = async |shard| {
+        let began = Instant::now();
+        let peer = loop {
+            let status = ClusterStatus::take(cluster).await;
+            let sound = status.copies(StoreKind::Archive, shard);
+            let sound = sound.filter(|(_, it)| it.log_check == LogCheck::Confirmed);
+            match sound.max_by_key(|(_, it)| (it.saved.position, it.applied.position)) {
+                Some((peer, it)) if it.saved.position >= end => break peer,
+                _ if began.elapsed() > SAVING => bail!("no copy has saved position {end}"),
+                Some((peer, it)) => {
+                    send_command(cluster, peer, AdminCommand::Save(it.applied.fold)).await?;
+                }
+                None => {}
+            }
+            sleep(POLL).await;
+        };
+        let request = (ArchiveCopy { cluster: cluster.id(), peer }, end);
+        http::post::<BTreeSet<Key>>(host_of(cluster, peer)?, LOOKALIKES_PATH, &request, SEARCH)
+            .await
+    };
+    // An empty log has no writes, and its stores have nothing to save.
+    let shards = cluster.serving(StoreKind::Archive).shards();
+    let found = for_shards(shards.filter(|_| end > Position::ZERO), search).await?;
+    Ok(found.into_iter().flatten().collect())
 }
 
 fn upgrade(status: &ClusterStatus) -> Upgrade<'_> {

@@ -11,14 +11,18 @@ use crate::context::{Exit, GlobalArgs};
 #[derive(clap::Subcommand)]
 pub(crate) enum UpgradeCommand {
     /// Switch to the newest formats, once every node runs the new release. Until then, any can go back.
-    Finish,
+    Finish {
+        /// Go on though writes from before release 0.4.0 will pass for erasures.
+        #[arg(long)]
+        vouch: bool,
+    },
 }
 
 pub(crate) async fn run(
     context: &GlobalArgs,
-    UpgradeCommand::Finish: UpgradeCommand,
+    UpgradeCommand::Finish { vouch }: UpgradeCommand,
 ) -> Result<Exit> {
-    let (status, has_changed) = finish_upgrade(&Arc::new(context.load_cluster()?)).await?;
+    let (status, has_changed) = finish_upgrade(&Arc::new(context.load_cluster()?), vouch).await?;
     let edition = status.cluster.editions().written;
     let text = if has_changed {
         format!("The upgrade is finished. The cluster writes edition {edition} of the formats.")

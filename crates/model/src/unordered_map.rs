@@ -46,6 +46,15 @@ impl<K: Hash + Eq, V> UnorderedMap<K, V> {
         self.0.entry(key)
     }
 
+    pub fn into_sorted_keys(self) -> Vec<K>
+    where
+        K: Ord,
+    {
+        let mut keys = Vec::from_iter(self.0.into_keys());
+        keys.sort_unstable();
+        keys
+    }
+
     pub fn len(&self) -> usize {
         self.0.len()
     }

@@ -43,7 +43,8 @@ pub use replica::{
 };
 pub use spec::{StoreSpec, Tuning};
 pub use store::{
-    AnswerError, AnswerResult, Checkpoint, Chunk, Retention, SaveUrgency, Store, assert_follows,
+    AnswerError, AnswerResult, Checkpoint, Chunk, KeySearch, Retention, SaveUrgency, Store,
+    assert_follows,
 };
 pub use terms::Term;
 pub use time_index::TimeIndex;

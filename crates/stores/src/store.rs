@@ -4,13 +4,14 @@
 //! its watermark durable atomically. After a crash it resumes from the saved watermark, and so
 //! neither skips nor repeats an entry.
 
+use std::collections::BTreeSet;
 use std::sync::atomic::AtomicU64;
 use std::time::Duration;
 
 use bytes::Bytes;
 use meridian_model::codec::DecodeError;
 use meridian_model::query::{Query, QueryAnswer, QueryError};
-use meridian_model::{Buckets, FoldNumber, LogTime, Position, RestoredHistory, Write};
+use meridian_model::{Buckets, FoldNumber, Key, LogTime, Position, RestoredHistory, Write};
 use meridian_protocol::records::{FeedBatch, Watermark};
 
 use crate::{
@@ -123,6 +124,12 @@ pub trait Store: Send + Sync {
         Ok(None)
     }
 
+    /// Begins a search of an archive's saved writes, for keys of the ledger of erasures and for entities
+    /// that were removed with the marker. `None` if it has not saved this far, or is no archive.
+    fn lookalikes(&self, _through: Position) -> Result<Option<KeySearch>> {
+        Ok(None)
+    }
+
     /// What a replay gives an archive, in place of [`Self::apply`]. `span` has no entries.
     fn inherit(&self, _span: &FeedBatch, _history: &ReplayedHistory) {
         unreachable!("only an archive inherits a history")
@@ -218,3 +225,6 @@ pub fn assert_follows(applied: Watermark, fold: FoldNumber, batch: &FeedBatch) -
 pub(crate) fn writes_of(batch: &FeedBatch) -> impl Iterator<Item = (Position, &Write)> + Clone {
     batch.entries.iter().flat_map(|entry| entry.writes.iter().map(|write| (entry.position, write)))
 }
+
+/// Each call takes a short step, and the last gives what was found.
+pub type KeySearch = Box<dyn FnMut() -> Result<Option<BTreeSet<Key>>> + Send>;

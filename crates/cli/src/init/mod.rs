@@ -110,7 +110,7 @@ async fn take_newest_edition(cluster: &Arc<Cluster>) -> Result<()> {
     if has_newer_edition(&ClusterStatus::take(cluster).await) {
         let advice =
             "the cluster is bootstrapped, but writes old formats; run `meridian upgrade finish`";
-        finish_upgrade(cluster).await.context(advice)?;
+        finish_upgrade(cluster, true).await.context(advice)?;
     }
     Ok(())
 }

@@ -21,7 +21,7 @@ use super::harness::{
     run,
 };
 
-const EVERYTHING: &str = "gateway hub stripe/0 kv/0 index/0 archive/0 stream/0";
+pub(super) const EVERYTHING: &str = "gateway hub stripe/0 kv/0 index/0 archive/0 stream/0";
 const LOG: &str = "gateway hub stripe/0";
 const STORES: &str = "kv/0 index/0 archive/0 stream/0";
 
@@ -39,15 +39,19 @@ fn one_region(roles: &[&str]) -> ClusterFile {
 }
 
 /// One region, whose nodes are started and stopped by number.
-struct Site {
-    running: BTreeMap<usize, RunningCommand>,
-    cluster: Arc<Cluster>,
-    root: TempDir,
+pub(super) struct Site {
+    pub running: BTreeMap<usize, RunningCommand>,
+    pub cluster: Arc<Cluster>,
+    pub root: TempDir,
 }
 
 impl Site {
     async fn found(roles: &[&str]) -> Self {
-        let mut file = one_region(roles);
+        Self::found_in(Edition::OLDEST, roles).await
+    }
+
+    pub(super) async fn found_in(edition: Edition, roles: &[&str]) -> Self {
+        let mut file = ClusterFile { edition, ..one_region(roles) };
         for node in &mut file.nodes {
             (node.api, node.peer) = (own_address(), own_address());
         }
@@ -62,15 +66,22 @@ impl Site {
         site
     }
 
-    fn start(&mut self, nodes: impl IntoIterator<Item = usize>) {
-        for node in nodes {
-            let line = format!("start --cluster cluster.toml --node n{node} --dir n{node}");
-            let process = meridian(self.root.path(), &line).stderr(Stdio::null()).spawn().unwrap();
-            self.running.insert(node, RunningCommand(process));
-        }
+    pub(super) fn start(&mut self, nodes: impl IntoIterator<Item = usize>) {
+        nodes.into_iter().for_each(|node| self.start_with(node, &[]));
     }
 
-    fn folder(&self, node: usize) -> PathBuf {
+    pub(super) fn start_with(&mut self, node: usize, variables: &[(&str, &str)]) {
+        let line = format!("start --cluster cluster.toml --node n{node} --dir n{node}");
+        let mut command = meridian(self.root.path(), &line);
+        let process = command.envs(variables.iter().copied()).stderr(Stdio::null()).spawn();
+        self.running.insert(node, RunningCommand(process.unwrap()));
+    }
+
+    pub(super) fn gateway(&self, node: usize) -> HttpGateway {
+        HttpGateway(self.cluster.nodes()[node].api.clone())
+    }
+
+    pub(super) fn folder(&self, node: usize) -> PathBuf {
         self.root.path().join(format!("n{node}"))
     }
 
@@ -79,11 +90,11 @@ impl Site {
         assert!(status.unwrap().success(), "{script}");
     }
 
-    async fn command(&self, arguments: &str) -> Value {
+    pub(super) async fn command(&self, arguments: &str) -> Value {
         complete(self.root.path(), arguments).await
     }
 
-    async fn configuration(&self, node: usize) -> Cluster {
+    pub(super) async fn configuration(&self, node: usize) -> Cluster {
         let api = &self.cluster.nodes()[node].api;
         eventually("it answers", async || fetch_configuration(api.into()).await.ok()).await
     }
@@ -93,7 +104,7 @@ impl Site {
         Some(answer.ok()?.0)
     }
 
-    async fn until_ready(&self, nodes: impl IntoIterator<Item = usize>) {
+    pub(super) async fn until_ready(&self, nodes: impl IntoIterator<Item = usize>) {
         for node in nodes {
             let passes = async || self.readiness(node).await.filter(|code| *code == 200);
             eventually(&format!("n{node} is ready"), passes).await;

@@ -94,7 +94,7 @@ pub fn take_frame<T: DeserializeOwned>(
 }
 
 type Unfinished = Option<Box<dyn Checkpoint>>;
-type Refusal = (StatusCode, String);
+pub(super) type Refusal = (StatusCode, String);
 /// The [upload](StageHeader::upload) that each copy began last. Its lock is held while a chunk is staged.
 type Uploads = Arc<Mutex<BTreeMap<Peer, Arc<Mutex<u64>>>>>;
 
@@ -154,7 +154,7 @@ async fn stage(
     is_staged.await?.then_some(Json(())).ok_or_else(replaced)
 }
 
-fn inbox_of(
+pub(super) fn inbox_of(
     admin: &Admin,
     ArchiveCopy { cluster, peer }: ArchiveCopy,
 ) -> Result<Arc<Inbox>, Refusal> {
@@ -166,7 +166,7 @@ fn inbox_of(
 }
 
 /// Runs `work` as one of the store's background jobs.
-async fn on_store<T: Send + 'static>(
+pub(super) async fn on_store<T: Send + 'static>(
     inbox: &Inbox,
     work: impl FnOnce(&dyn Store) -> Result<T, StoreError> + Send + 'static,
 ) -> Result<T, Refusal> {

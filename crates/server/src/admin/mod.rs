@@ -3,6 +3,7 @@
 
 pub mod backups;
 mod configuration;
+pub(crate) mod lookalikes;
 pub(crate) mod probes;
 pub mod purge;
 mod single_flight;
@@ -130,6 +131,7 @@ impl Admin {
             .route(AMENDMENT_PATH, post(configuration::amend))
             .route(crate::RECALL_PATH, post(configuration::recall))
             .route(COMMAND_PATH, post(command))
+            .route(lookalikes::LOOKALIKES_PATH, post(lookalikes::search))
             .merge(backups::routes())
             .merge(purge::routes())
             .with_state(Arc::clone(self))

@@ -54,6 +54,15 @@ impl Hello {
         [MAGIC.as_slice(), &length.to_le_bytes(), &body].concat()
     }
 
+    /// The same, but with this version of the `peer` format.
+    pub fn to_bytes_of(&self, version: u8) -> Vec<u8> {
+        let mut bytes = self.to_bytes();
+        let (body, checksum) = bytes[HEADER_BYTES..].split_last_chunk_mut().expect("it is sealed");
+        body[0] = version;
+        *checksum = crc32c::crc32c(body).to_le_bytes();
+        bytes
+    }
+
     /// The hello at the start of `bytes`, if it has all arrived. Neither its versions nor its checksum
     /// are checked, so that a relay serves nodes that are newer than it.
     pub fn peek(bytes: &[u8]) -> Option<Self> {
@@ -63,11 +72,17 @@ impl Hello {
     }
 
     pub async fn read(stream: &mut (impl AsyncRead + Unpin)) -> Result<Self, HelloError> {
+        Ok(Self::read_with_version(stream).await?.0)
+    }
+
+    pub async fn read_with_version(
+        stream: &mut (impl AsyncRead + Unpin),
+    ) -> Result<(Self, u8), HelloError> {
         let mut header = [0; HEADER_BYTES];
         stream.read_exact(&mut header).await?;
         let mut body = vec![0; body_length(&header)?];
         stream.read_exact(&mut body).await?;
-        Ok(codec::unseal(Format::Peer, &body)?)
+        Ok((codec::unseal(Format::Peer, &body)?, body[0]))
     }
 }
 

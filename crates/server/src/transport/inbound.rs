@@ -109,13 +109,14 @@ impl Transport {
         let Some((mut stream, theirs)) = self.identify(socket).await? else { return Ok(None) };
         let host = self.local.cluster().node_named(&theirs.from);
         // Reply even to a peer that will be refused, so that both logs can say why.
-        let ours =
-            self.local.hello_to(host.map_or("", |_| &theirs.from), theirs.channel.reversed());
+        let is_question = theirs.to == super::unfinished_upgrade::QUESTION;
+        let to = if is_question { &theirs.to } else { host.map_or("", |_| &theirs.from) };
+        let ours = self.local.hello_to(to, theirs.channel.reversed());
         let answered = async {
             stream.write_all(&ours.to_bytes()).await?;
             stream.flush().await
         };
-        if answered.await.is_err() {
+        if answered.await.is_err() || is_question {
             return Ok(None);
         }
         if host.is_none() && theirs.config_hash == ours.config_hash {

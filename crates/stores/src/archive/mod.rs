@@ -29,6 +29,7 @@ mod encodings;
 mod file;
 mod folder;
 mod inherit;
+mod lookalikes;
 mod names;
 mod object;
 mod object_writer;
@@ -592,6 +593,10 @@ impl Store for Archive {
         let (wanted, now) = ((buckets, after, into), lock(&self.live).date);
         let export = saved.map(|it| ReplayExport::new(blobs, it, wanted, now, &self.spec));
         Ok(export.transpose()?.map(|export| Box::new(export) as _))
+    }
+
+    fn lookalikes(&self, through: Position) -> Result<Option<crate::KeySearch>> {
+        self.search_for_lookalikes(through)
     }
 
     fn inherit(&self, span: &FeedBatch, history: &ReplayedHistory) {

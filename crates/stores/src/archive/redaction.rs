@@ -58,6 +58,11 @@ impl Redaction {
         self.runs.is_empty() && self.groups.is_empty()
     }
 
+    /// The entities whose markers it has found, in order.
+    pub(super) fn into_erased(self) -> Vec<Key> {
+        self.last_markers.into_sorted_keys()
+    }
+
     /// Searches about this many more bytes for markers.
     pub(super) fn step(
         &mut self,

@@ -69,6 +69,26 @@ fn objects(disk: &MemoryDisk) -> BTreeMap<String, Bytes> {
 }
 
 #[test]
+fn lookalikes_of_erasures_are_found_however_many_names_an_archive_has_met() {
+    for names in [1, 200] {
+        let archive = open(&MemoryDisk::default()).unwrap();
+        let search = || {
+            let mut search = archive.lookalikes(archive.applied().position).unwrap()?;
+            std::iter::repeat_with(|| search().unwrap()).find_map(|it| it.map(Vec::from_iter))
+        };
+        save(&archive, (0..names).map(|n| set("wide", &format!("a{n}"), n))).unwrap();
+        let removal = Write { removed: true, ..set("removed", "_meridian/by", 1) };
+        save(&archive, [removal, set("kept", "_meridian/erased", 1)]).unwrap();
+        assert_eq!(search(), Some(vec![]));
+        let forged = [Write::erasure("audit"), set("_meridian/erased/x", "a", 1)];
+        common::apply(&archive, LogTime::ZERO, forged.into_iter().map(|it| vec![it])).unwrap();
+        assert_eq!(search(), None, "it searches only what it has saved");
+        save(&archive, shipments(0..20)).unwrap();
+        assert_eq!(search(), Some(vec!["_meridian/erased/x".into(), "audit".into()]));
+    }
+}
+
+#[test]
 fn an_object_never_changes_and_is_never_deleted() {
     let (disk, mut before) = (MemoryDisk::default(), BTreeMap::new());
     for round in 0..40 {

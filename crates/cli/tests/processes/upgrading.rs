@@ -1,0 +1,89 @@
+//! A cluster of edition 2 keeps the rules of release 0.3.0 until its upgrade is finished.
+
+use meridian_admin::http;
+use meridian_model::cluster::{Amendment, Change};
+use meridian_model::{Edition, Format};
+use meridian_server::{AMENDMENT_PATH, Hello};
+use serde_json::{Value, json};
+use tokio::io::AsyncWriteExt;
+use tokio::net::TcpListener;
+
+use super::configuration::{EVERYTHING, Site};
+use super::harness::{HttpGateway, TIMEOUT, run};
+
+async fn write_through_pointer(gateway: &HttpGateway, key: &str) -> Value {
+    gateway.ok("write", json!({"entity": "order", "set": {"log": key}})).await;
+    let pointer = json!({"from": {"entity": "order", "attribute": "log"}});
+    let writes =
+        json!([{"entity": "account", "add": {"balance": 1}}, {"entity": pointer, "set": {"a": 1}}]);
+    gateway.settle("transact", json!({"writes": writes})).await.1["outcome"].take()
+}
+
+#[tokio::test]
+async fn a_pointer_reaches_reserved_keys_until_the_upgrade_is_finished_and_its_commits_stay() {
+    for edition in [Edition::SECOND, Edition::THIRD] {
+        let mut site = Site::found_in(edition, &[EVERYTHING]).await;
+        let (gateway, commits) = (site.gateway(0), edition == Edition::SECOND);
+        let due = if commits { "committed" } else { "declined" };
+        assert_eq!(write_through_pointer(&gateway, "_meridian/log").await, due);
+        site.command("upgrade finish").await;
+        assert_eq!(write_through_pointer(&gateway, "_meridian/log").await, "declined");
+        site.running.clear();
+        site.start([0]);
+        assert_eq!(gateway.get("account", "balance").await.0, json!(commits.then_some(1)));
+    }
+}
+
+#[tokio::test]
+async fn a_write_that_would_pass_for_an_erasure_must_be_vouched_for() {
+    let site = Site::found_in(Edition::SECOND, &[EVERYTHING]).await;
+    assert_eq!(write_through_pointer(&site.gateway(0), "_meridian/erased/x").await, "committed");
+    let (code, said) = run(site.root.path(), "upgrade finish");
+    assert!(code == 1 && said.contains(r#"those to "_meridian/erased/x"."#), "{said}");
+    assert_eq!(site.configuration(0).await.editions().required, Edition::SECOND);
+    assert_eq!(site.command("upgrade finish --vouch").await["edition"], Edition::NEWEST.0);
+}
+
+/// That is what `upgrade finish` asks for in the earlier releases.
+#[tokio::test]
+async fn no_command_takes_this_build_from_edition_2_to_edition_3() {
+    let site = Site::found_in(Edition::SECOND, &[EVERYTHING]).await;
+    let changes = vec![Change::RequireEdition(Edition::THIRD)];
+    let amendment = Amendment { expects: site.cluster.version(), changes };
+    let sent = http::post::<()>(&site.cluster.nodes()[0].api, AMENDMENT_PATH, &amendment, TIMEOUT);
+    assert!(sent.await.unwrap_err().to_string().contains("skips edition 3"));
+}
+
+/// Answers hellos as a node of an earlier release does, which writes this edition.
+async fn greet(listener: TcpListener, reads: Edition, writes: Edition) {
+    while let Ok((mut socket, _)) = listener.accept().await {
+        let Ok((theirs, version)) = Hello::read_with_version(&mut socket).await else { continue };
+        let is_read = version <= Format::Peer.version_in(reads);
+        let to = if is_read { theirs.from.clone() } else { String::new() };
+        let ours = Hello { from: "n2".into(), to, ..theirs };
+        let _ = socket.write_all(&ours.to_bytes_of(Format::Peer.version_in(writes))).await;
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_node_does_not_run_beside_release_0_4_0_until_that_has_finished_its_upgrade() {
+    let mut site = Site::found_in(Edition::SECOND, &[EVERYTHING; 3]).await;
+    site.running.remove(&2);
+    let peer = site.cluster.nodes()[2].peer.clone();
+    let (second, third) = (Edition::SECOND, Edition::THIRD);
+    for (reads, writes) in [(second, second), (third, third), (third, second)] {
+        site.running.remove(&0);
+        let other = tokio::spawn(greet(TcpListener::bind(&peer).await.unwrap(), reads, writes));
+        if reads == writes {
+            site.start([0]);
+            // It answers only once it has asked the others.
+            assert_eq!(site.configuration(0).await.id(), site.cluster.id());
+        } else {
+            let (code, said) =
+                run(site.root.path(), "start --cluster cluster.toml --node n0 --dir n0");
+            assert!(code == 1 && said.contains("n2 runs release 0.4.0"), "{said}");
+        }
+        other.abort();
+        other.await.unwrap_err();
+    }
+}
