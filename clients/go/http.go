@@ -116,9 +116,8 @@ func (c *Client) exchange(ctx context.Context, url string, header http.Header, b
 	return answer{response.StatusCode, region, isDirect, parseLevel(response.Header.Get(levelHeader)), text}, err
 }
 
-// probe finds out whether a gateway is running at all.
-func (c *Client) probe(ctx context.Context, gateway string, timeout time.Duration) error {
-	ctx, cancel := context.WithTimeout(ctx, timeout)
+func (c *Client) askIfRunning(gateway string, timeout time.Duration) error {
+	ctx, cancel := context.WithTimeout(context.Background(), timeout)
 	defer cancel()
 	got, err := c.exchange(ctx, gateway+"/livez", http.Header{}, nil)
 	if err == nil && got.status >= http.StatusInternalServerError {

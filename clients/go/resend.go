@@ -29,7 +29,8 @@ import (
 const (
 	// While a gateway does not answer, a probe checks this often that it is running.
 	probeEvery = time.Second
-	// This doubles each time that a region has failed a call, as it may only be far away.
+	// This doubles each time that a region has failed a call, as it may only be far away, and with each
+	// of the client's probes in a row that has timed out there.
 	probeTimeout   = 400 * time.Millisecond
 	probeDoublings = 4
 	// While the call's own region is closed, a probe that a cut has swallowed must not long outlast the heal.
@@ -175,8 +176,12 @@ func (d *delivery) send(ctx context.Context) {
 	if route == nil {
 		return
 	}
-	gateway, isDown := route.current()
-	doublings := min(d.failover.rounds(route), probeDoublings)
+	gateway, needsProbe := route.current()
+	others := d.client.routes
+	if !d.mayLeaveRegion() {
+		others = nil
+	}
+	doublings := min(max(d.failover.rounds(route), route.backoff(others)), probeDoublings)
 	if whileClosed {
 		doublings = min(doublings, probeDoublingsWhileClosed)
 	}
@@ -186,8 +191,8 @@ func (d *delivery) send(ctx context.Context) {
 		d.final = &Error{Code: ErrForbidden, Message: "only the holder that first sent it can resend it"}
 		return
 	}
-	if isDown {
-		if err := d.client.probe(ctx, gateway, to.probeTimeout); err != nil {
+	if needsProbe {
+		if err := d.client.probe(ctx, route, gateway, to.probeTimeout); err != nil {
 			d.wasSilent(ctx, to, err)
 			return
 		}
@@ -311,7 +316,7 @@ func (c *Client) supervise(ctx context.Context, to target, maySkip bool) error {
 	for timeout := to.probeTimeout; ctx.Err() == nil; {
 		silence, level := to.route.lastHeard(to.gateway)
 		if silence >= probeEvery {
-			if err := c.probe(ctx, to.gateway, timeout); err != nil {
+			if err := c.probe(ctx, to.route, to.gateway, timeout); err != nil {
 				return err
 			}
 			silence, timeout = 0, probeTimeout<<probeDoublings
@@ -326,8 +331,10 @@ func (c *Client) supervise(ctx context.Context, to target, maySkip bool) error {
 
 func (d *delivery) wasSilent(ctx context.Context, to target, err error) {
 	d.why = err.Error()
-	// A caller that changes its mind says nothing about the gateway.
-	if ctx.Err() != context.Canceled {
+	// A caller that changes its mind says nothing about the gateway. Nor does one that runs out of time
+	// while others are answered.
+	silence, _ := to.route.lastHeard(to.gateway)
+	if ctx.Err() == nil || (ctx.Err() != context.Canceled && silence >= probeEvery) {
 		d.failover.failed(to.route, to.gateway, true)
 		if to.whileClosed {
 			to.route.hold.unreachable(d.why)

@@ -40,8 +40,10 @@ type route struct {
 	region     string
 	everListed map[string]bool
 	// heard is the latest answer from any of them.
-	heard heard
-	hold  hold
+	heard   heard
+	hold    hold
+	probing probing
+	probes  map[probeKey]*sharedProbe
 }
 
 type heard struct {
@@ -51,7 +53,7 @@ type heard struct {
 }
 
 func newRoute(gateways []string) *route {
-	r := &route{gateways: shuffled(gateways), everListed: map[string]bool{}}
+	r := &route{gateways: shuffled(gateways), everListed: map[string]bool{}, probes: map[probeKey]*sharedProbe{}}
 	r.listAt = r.soon()
 	return r
 }
@@ -65,11 +67,11 @@ func (r *route) soon() time.Time {
 	return time.Now().Add(listSoon + rand.N(listSoon*time.Duration(len(r.gateways)-1)+1))
 }
 
-// current also says whether every one of the gateways has failed to answer.
-func (r *route) current() (gateway string, isDown bool) {
+// current also says whether the gateway must answer a probe before it is sent a call.
+func (r *route) current() (gateway string, needsProbe bool) {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
-	return r.gateways[0], r.silences >= len(r.gateways)
+	return r.gateways[0], r.silences > 0 && r.gateways[0] != r.probing.running
 }
 
 func (r *route) recentStamp(gateway string) (stamp, bool) {
@@ -87,7 +89,7 @@ func (r *route) keepStamp(gateway string, it stamp) {
 func (r *route) answered(gateway string, level *level) {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
-	r.silences, r.heard = 0, heard{gateway, time.Now(), level}
+	r.silences, r.probing, r.heard = 0, probing{}, heard{gateway, time.Now(), level}
 }
 
 // lastHeard gives how long ago the gateway last answered, and its level unless that is out of date.
@@ -141,12 +143,13 @@ func (f failover) failed(r *route, gateway string, wasSilent bool) {
 		r.gateways = append(r.gateways[1:], gateway)
 		if wasSilent {
 			r.silences++
+			r.probing.leave(gateway)
 			if soon := r.soon(); soon.Before(r.listAt) {
 				r.listAt = soon
 			}
 		}
 	}
-	if max(r.silences, f[r]) >= len(r.gateways) {
+	if r.isDown() || f[r] >= len(r.gateways) {
 		r.avoidUntil = time.Now().Add(avoidFor)
 	}
 }

@@ -344,10 +344,10 @@ def test_a_read_left_over_from_a_run_cannot_choose_the_snapshot_that_checks_it(d
         held, checking, answered = asyncio.Event(), asyncio.Event(), asyncio.Event()
 
         class DelayedConnections(AsyncConnections):
-            async def send(self, send):
+            async def send(self, send, run):
                 # A request for the list of gateways, or a probe, has no body.
                 body = send.write().decode() if send.write else ""
-                answer = await super().send(send)
+                answer = await super().send(send, run)
                 if "slow" in body and not held.is_set():
                     held.set()
                     await checking.wait()

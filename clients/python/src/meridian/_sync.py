@@ -307,7 +307,7 @@ class Client(Core[Connections]):
                 return value
             try:
                 if isinstance(step, Send):
-                    result = self._state.connections.send(step)
+                    result = self._state.connections.send(step, self._run)
                 else:
                     result = None
                     time.sleep(step)

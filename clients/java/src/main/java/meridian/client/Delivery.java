@@ -162,7 +162,10 @@ final class Delivery {
       if (route == null) {
         return;
       }
-      int rounds = failover.rounds(route);
+      boolean canLeave =
+          call.region == Answer.NO_REGION
+              && session.routes.stream().anyMatch(it -> it != route && !it.isDown());
+      int rounds = Math.max(failover.rounds(route), route.doublings(canLeave));
       if (isRegionClosed) {
         rounds = Math.min(rounds, PROBE_DOUBLINGS_WHILE_CLOSED);
       }
@@ -173,7 +176,7 @@ final class Delivery {
           && !call.holder.equals(to.credentials().holder())) {
         finalFailure =
             Failure.of(Failure.Code.FORBIDDEN, "only the holder that first sent it can resend it");
-      } else if ((!route.isDown() || isRunning(to)) && stampParts(to)) {
+      } else if ((!route.needsProbe(to.gateway()) || isRunning(to)) && stampParts(to)) {
         send(to);
       }
     } finally {
@@ -209,7 +212,7 @@ final class Delivery {
       Optional<String> obstacle =
           session
               .supervisor
-              .probe(to.gateway(), to.rounds())
+              .probe(to.route(), to.gateway(), to.rounds())
               .get(deadline.nanosLeft(), TimeUnit.NANOSECONDS);
       obstacle.ifPresent(why -> wasSilent(to, why));
       return obstacle.isEmpty();
@@ -420,8 +423,12 @@ final class Delivery {
 
   private void wasSilent(Target to, String why) {
     lastObstacle = why;
-    // A caller that changes its mind says nothing about the gateway.
-    if (!Thread.currentThread().isInterrupted()) {
+    // A caller that changes its mind says nothing about the gateway. Nor does one that runs out of
+    // time while others are answered.
+    boolean isOnlyLate =
+        deadline.hasPassed()
+            && to.route().nanosSinceAnswer(to.gateway()) < Supervisor.PROBE_EVERY.toNanos();
+    if (!Thread.currentThread().isInterrupted() && !isOnlyLate) {
       failover.failed(to.route(), to.gateway(), true);
       if (isRegionClosed) {
         to.route().hold.unreachable(why);

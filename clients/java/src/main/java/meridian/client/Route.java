@@ -24,6 +24,9 @@ final class Route {
   /** The same at the start and after a failure. A short program therefore never asks. */
   private static final Duration LIST_SOON = Duration.ofSeconds(1);
 
+  /** After this many gateways in a row have let a probe time out, their region counts as down. */
+  private static final int MOST_TIMEOUTS = 3;
+
   private final List<Address> gateways;
   private final Set<Address> everListed = new HashSet<>();
 
@@ -38,7 +41,17 @@ final class Route {
   private Level level;
 
   private String regionName;
+
+  // These count since the last answer to any of the client's calls.
   private int silences;
+  private int failedProbes;
+  private int timeouts;
+
+  // These are the gateways whose probes last ended so.
+  private Address running;
+  private Address timedOut;
+
+  private Deadline dialAt = Deadline.after(Duration.ZERO);
   private Deadline avoidUntil = Deadline.after(Duration.ZERO);
   private Deadline listAt;
 
@@ -65,9 +78,33 @@ final class Route {
     return gateways.size();
   }
 
-  /** Whether every one of the gateways has failed to answer. */
+  /** Whether every one of the gateways has failed to answer, or several have taken too long. */
   synchronized boolean isDown() {
-    return silences >= gateways.size();
+    return silences >= gateways.size() || timeouts >= MOST_TIMEOUTS;
+  }
+
+  /** After a silence one probe goes first, or every waiting call would dial the next gateway. */
+  synchronized boolean needsProbe(Address gateway) {
+    return silences > 0 && !gateway.equals(running);
+  }
+
+  /** Of a probe's timeout. A call that can go elsewhere spends little on a region that is down. */
+  synchronized int doublings(boolean canLeave) {
+    return canLeave && isDown() ? 0 : Math.min(timeouts, MOST_TIMEOUTS);
+  }
+
+  /** Once every gateway has failed a probe, there is a growing pause before each further one. */
+  synchronized long nanosToDial() {
+    return dialAt.nanosLeft();
+  }
+
+  synchronized void probed(Address gateway, boolean isRunning, boolean hasTimedOut) {
+    running = isRunning ? gateway : null;
+    timedOut = !isRunning && hasTimedOut ? gateway : null;
+    if (!isRunning && ++failedProbes >= gateways.size()) {
+      long pause = Backoff.after(failedProbes - gateways.size(), Duration.ZERO);
+      dialAt = Deadline.after(Duration.ofNanos(pause));
+    }
   }
 
   synchronized boolean isAvoided() {
@@ -105,6 +142,8 @@ final class Route {
 
   synchronized void answered(Address gateway, int region, Level given) {
     silences = 0;
+    failedProbes = 0;
+    timeouts = 0;
     heardFrom = gateway;
     heardAt = System.nanoTime();
     level = given;
@@ -120,10 +159,13 @@ final class Route {
       Collections.rotate(gateways, -1);
       if (wasSilent) {
         silences++;
+        timeouts += gateway.equals(timedOut) ? 1 : 0;
+        running = null;
+        timedOut = null;
         listAt = listAt.earlierOf(soon());
       }
     }
-    if (Math.max(silences, failuresOfCall) >= gateways.size()) {
+    if (isDown() || failuresOfCall >= gateways.size()) {
       avoidUntil = Deadline.after(AVOID_FOR);
     }
   }

@@ -18,20 +18,24 @@ import meridian.client.http.ConnectionPool;
 import meridian.client.http.Exchange;
 
 /**
- * Ends the exchanges that are no longer worth waiting for. It owns all of a client's threads: one
- * timer, and one for each probe or listing that is under way. Calls share their probes, so the
- * number of threads follows that of the gateways, and not that of the calls.
+ * Ends the exchanges that are no longer worth waiting for. Apart from those that look names up, it
+ * owns all of a client's threads: one timer, and one for each probe or listing that is under way.
+ * Calls share their probes, so the number of threads follows that of the gateways, and not that of
+ * the calls.
  */
 final class Supervisor implements AutoCloseable {
   /** While a gateway does not answer a call, a probe checks this often that it is running. */
-  private static final Duration PROBE_EVERY = Duration.ofSeconds(1);
+  static final Duration PROBE_EVERY = Duration.ofSeconds(1);
 
-  /** This doubles each time that a region has failed a call, since it may only be far away. */
+  /**
+   * This doubles each time that a region has failed a call, since it may only be far away, and with
+   * each of the client's probes in a row that has timed out there.
+   */
   private static final Duration PROBE_TIMEOUT = Duration.ofMillis(400);
 
   private static final int MOST_DOUBLINGS = 4;
 
-  private record Probe(Address gateway, int doublings) {}
+  private record Probe(Route route, Address gateway, int doublings) {}
 
   private final ConnectionPool pool;
   private final ScheduledThreadPoolExecutor timer;
@@ -75,10 +79,10 @@ final class Supervisor implements AutoCloseable {
 
   /**
    * Finds out whether a gateway is running at all, and gives the reason if it does not seem to be.
-   * The rounds are those of the call's {@link Failover}.
+   * The rounds say how often its timeout is doubled.
    */
-  CompletableFuture<Optional<String>> probe(Address gateway, int rounds) {
-    var probe = new Probe(gateway, Math.min(rounds, MOST_DOUBLINGS));
+  CompletableFuture<Optional<String>> probe(Route route, Address gateway, int rounds) {
+    var probe = new Probe(route, gateway, Math.min(rounds, MOST_DOUBLINGS));
     var result = new CompletableFuture<Optional<String>>();
     CompletableFuture<Optional<String>> underWay = probes.putIfAbsent(probe, result);
     if (underWay != null) {
@@ -88,7 +92,12 @@ final class Supervisor implements AutoCloseable {
         () -> {
           Optional<String> obstacle = Optional.of(gateway + " could not be probed");
           try {
-            obstacle = run(probe);
+            TimeUnit.NANOSECONDS.sleep(route.nanosToDial());
+            Deadline limit = Deadline.after(PROBE_TIMEOUT.multipliedBy(1L << probe.doublings()));
+            obstacle = run(probe, limit);
+            route.probed(gateway, obstacle.isEmpty(), limit.hasPassed());
+          } catch (InterruptedException e) {
+            // The client has been closed.
           } finally {
             probes.remove(probe);
             result.complete(obstacle);
@@ -100,10 +109,9 @@ final class Supervisor implements AutoCloseable {
     return result;
   }
 
-  private Optional<String> run(Probe probe) {
+  private Optional<String> run(Probe probe, Deadline deadline) {
     Exchange exchange = pool.exchange(probe.gateway());
-    Future<?> limit =
-        abortAt(Deadline.after(PROBE_TIMEOUT.multipliedBy(1L << probe.doublings())), exchange);
+    Future<?> limit = abortAt(deadline, exchange);
     try (exchange) {
       int status = exchange.send("/livez", Map.of(), null);
       exchange.readBody();
@@ -178,7 +186,7 @@ final class Supervisor implements AutoCloseable {
         abortUnlessPatient(true);
       } else if (!isProbing) {
         isProbing = true;
-        probe(gateway, rounds).thenAccept(obstacle -> probed(obstacle.isEmpty()));
+        probe(route, gateway, rounds).thenAccept(obstacle -> probed(obstacle.isEmpty()));
       }
     }
 

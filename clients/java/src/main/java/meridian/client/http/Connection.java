@@ -6,6 +6,7 @@ import java.net.InetSocketAddress;
 import java.net.Socket;
 import java.nio.ByteBuffer;
 import java.nio.channels.SocketChannel;
+import java.util.concurrent.CompletableFuture;
 import javax.net.ssl.SSLContext;
 import javax.net.ssl.SSLParameters;
 import javax.net.ssl.SSLSocket;
@@ -28,6 +29,7 @@ final class Connection {
 
   final Address address;
   final DefaultBHttpClientConnection http = new DefaultBHttpClientConnection(LIMITS);
+  final CompletableFuture<Void> closed = new CompletableFuture<>();
   private final SocketChannel channel;
 
   /** When it was last returned to the pool, by {@link System#nanoTime}. */
@@ -77,6 +79,7 @@ final class Connection {
 
   /** Never waits, and may be called from any thread. */
   void close() {
+    closed.complete(null);
     try {
       channel.close();
     } catch (IOException e) {

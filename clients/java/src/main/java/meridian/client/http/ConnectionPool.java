@@ -18,6 +18,7 @@ public final class ConnectionPool implements AutoCloseable {
 
   private final SSLContext tls;
   private final int mostIdle;
+  private final Resolver resolver = new Resolver();
   private final Set<Connection> open = new HashSet<>();
 
   /** The most recently used comes first. */
@@ -71,7 +72,7 @@ public final class ConnectionPool implements AutoCloseable {
   /** After a failure, the next connection to the same name goes to its next address. */
   void connect(Connection connection, int timeoutMillis) throws IOException {
     String name = connection.address.host();
-    InetAddress[] hosts = InetAddress.getAllByName(name);
+    InetAddress[] hosts = resolver.addresses(name, connection.closed, timeoutMillis);
     int failures = failuresByHost.getOrDefault(name, 0);
     try {
       connection.connect(hosts[Math.floorMod(failures, hosts.length)], tls, timeoutMillis);
