@@ -5,8 +5,8 @@
 //! 2. The [`Allocator`] shares that rate: by [`Class`], and then evenly among regions and gateways.
 //!    Every hub runs one, so there is no leader.
 //! 3. Each gateway's [`Scheduler`] starts a call once it has been granted all of its [`Claim`].
-//!    Until then the call waits for the resource that it lacks, and holds up no call that does not
-//!    need that one. A [`Refusal`] names the resource.
+//!    Until then the call waits for the resource that it lacks. It holds no place, and so holds up no
+//!    call that does not need that one. A [`Refusal`] names the resource.
 //! 4. Waiting and refusing take a gateway's cores too. So where those are short, or a queue has begun to refuse,
 //!    its [`Shedder`] tells the clients what share of their calls to keep back.
 //!

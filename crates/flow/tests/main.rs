@@ -2,5 +2,6 @@
 
 mod allocation;
 mod in_flight;
+mod places;
 mod retries;
 mod shedding;

@@ -1,13 +1,18 @@
 //! A gateway's one scheduler.
 //!
 //! A call starts when the [line](crate::admit::line) for each resource that it needs is open. Otherwise it
-//! waits in the first that is not, and takes nothing from those that it has yet to wait in.
+//! waits in one that is not. A rate is paid when the call's turn comes in its line. **A waiting call holds no
+//! place:** it takes all of its places together as it starts, so calls never wait for each other in a circle.
+//!
+//! A call that needs many busy shards would seldom find a place free at all of them. So it has one turn for
+//! them all, at the fullest, and may then overdraw the others by a bounded amount.
 
 pub(crate) mod bucket;
 mod fair_queue;
 mod line;
 pub(crate) mod wait_queue;
 
+use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
@@ -28,6 +33,8 @@ const BYTES_PER_QUEUED_CALL: usize = 8 << 10;
 /// The light queries that a class may have at a key-value shard, which bounds the memory of their
 /// answers. Other stores are given a quarter as many.
 const QUERIES_IN_FLIGHT: usize = 256;
+/// Calls that have had their turn elsewhere may fill a shard to this multiple of that.
+const OVERDRAFT: f64 = 1.5;
 
 #[derive(Clone, Copy, Debug)]
 struct Need {
@@ -40,7 +47,7 @@ struct Need {
 pub struct Claim {
     class: Class,
     needs: SmallVec<[Need; 8]>,
-    /// So many of the first have been taken.
+    /// So many of the first have been taken. While the call waits, those are all rates.
     taken: usize,
 }
 
@@ -139,18 +146,7 @@ impl Scheduler {
 
     /// Takes all that a call still needs, unless it must [wait](Self::enqueue) for some of it.
     pub fn admit(&mut self, now: Instant, claim: &mut Claim) -> bool {
-        let is_closed = |need: &Need| {
-            let line = self.lines.get(need.line);
-            line.is_some_and(|line| line.queue.len() > 0 || self.opens_at(line, *need) > now)
-        };
-        if let Some(closed) = claim.needs[claim.taken..].iter().position(is_closed) {
-            claim.needs.swap(claim.taken, claim.taken + closed);
-            return false;
-        }
-        while claim.taken < claim.needs.len() {
-            self.take_next(now, claim);
-        }
-        true
+        self.take_rest(now, claim, false)
     }
 
     /// Queues a call that was not admitted, and returns when it is to be [refused](Self::refuse).
@@ -191,9 +187,12 @@ impl Scheduler {
             let (id, _) = self.heads().find(|(_, opens_at)| *opens_at <= now)?;
             let (caller, mut claim) = self.dequeue(id, true).expect("it is at the head of a queue");
             let line = claim.next().line;
-            self.take_next(now, &mut claim);
-            self.save_for_head(now, line);
-            if self.admit(now, &mut claim) {
+            let is_for_place = self.most_held(line.1).is_some();
+            if !is_for_place {
+                self.take_next(now, &mut claim);
+                self.save_for_head(now, line);
+            }
+            if self.take_rest(now, &mut claim, is_for_place) {
                 return Some((id, claim));
             }
             self.enqueue_unrefused(now, (id, caller), claim);
@@ -206,9 +205,7 @@ impl Scheduler {
 
     /// Takes a call out of its queue, if it is in one.
     pub fn cancel(&mut self, id: u64) {
-        if let Some((_, mut claim)) = self.dequeue(id, false) {
-            self.release(&mut claim, |_| true);
-        }
+        self.dequeue(id, false);
     }
 
     /// For a call that has waited for as long as it may. It must still be cancelled.
@@ -282,6 +279,42 @@ impl Scheduler {
     /// How many calls have been refused for want of each resource.
     pub fn refused(&self) -> Vec<(Resource, u64)> {
         self.refused.iter().map(|(resource, count)| (*resource, *count)).collect()
+    }
+
+    /// Takes all that a call still needs, or else nothing, and makes what it must wait for its next need.
+    /// If it `has_turn` for its next need, which is a place, that stands for all its shards.
+    fn take_rest(&mut self, now: Instant, claim: &mut Claim, has_turn: bool) -> bool {
+        let rest = claim.needs.iter().enumerate().skip(claim.taken + usize::from(has_turn));
+        let closed = rest.filter_map(|(nth, need)| {
+            let (line, resource) = (self.lines.get(need.line)?, need.line.1);
+            let is_open = self.opens_at(line, *need) <= now;
+            let may_pass = match resource {
+                Resource::Reads(..) if has_turn => is_open || self.may_overdraw(line, *need),
+                _ => is_open && line.queue.len() == 0,
+            };
+            // Rates come first, and shards last. Of equally full shards it picks the one that is served
+            // last, so that those who need both cannot starve those who need only that one.
+            let order = match resource {
+                Resource::Reads(..) => (2, Some(Reverse((line.held as u64, resource)))),
+                Resource::InFlight(_) => (1, None),
+                _ => (0, None),
+            };
+            (!may_pass).then_some((order, nth))
+        });
+        if let Some((_, nth)) = closed.min() {
+            claim.needs.swap(claim.taken, nth);
+            return false;
+        }
+        while claim.taken < claim.needs.len() {
+            self.take_next(now, claim);
+        }
+        true
+    }
+
+    fn may_overdraw(&self, line: &Line, need: Need) -> bool {
+        let has_room = |most| line.held < OVERDRAFT * most as f64;
+        let most_debt = (line.bucket.per_s() * ROUND.as_secs_f64()).max(need.amount.into());
+        self.most_held(need.line.1).is_some_and(has_room) && line.bucket.debt() <= most_debt
     }
 
     /// What the waiting calls lack. One that is held up by a true bottleneck asks for nothing else,
