@@ -7,6 +7,10 @@
 //! a row. A region that is down is still dialled, and is used again as soon as a gateway answers.
 //! So is a gateway that the client prefers.
 //!
+//! Slow is not dead. A link that falls silent is kept while others are dialled, and its calls wait on it,
+//! until one of those or the link itself answers. Dials that are taken and not answered are given ever
+//! longer, so the clients of gateways that are all late together do not bury them in handshakes.
+//!
 //! A region that refuses as a whole is *closed*. The client keeps its link there, for the calls that
 //! are still served. The others make a *detour* to another region if they may, or are [held](Hold).
 
@@ -23,6 +27,7 @@ use crate::discovery::{Discovery, KnownRegion, RegionListing};
 use crate::hold::Hold;
 use crate::link::{Access, GatewayLink, LinkPhase, LinkTiming};
 use crate::lock;
+use crate::resend::is_denial;
 
 /// How long a gateway has to answer a ping, before any backoff.
 const PING_TIMEOUT: Duration = Duration::from_millis(200);
@@ -30,6 +35,8 @@ const PING_TIMEOUT: Duration = Duration::from_millis(200);
 const REDIAL_DELAY: Duration = Duration::from_millis(30);
 /// Both of those double while failures go on, this many times at most.
 const MAX_DOUBLINGS: u32 = 4;
+/// The time for an answer also doubles after this many dials that had none, however many gateways are left.
+const UNANSWERED_PER_DOUBLING: u32 = 3;
 /// A dial that a cut has swallowed must not outlast the heal by much, while calls wait for it.
 const MAX_DOUBLINGS_ON_DETOUR: u32 = 2;
 /// A link that served for this long before it fell silent suggests a fault, and not overload.
@@ -73,6 +80,8 @@ struct RegionRoute {
     current: usize,
     /// With the time at which it was opened.
     link: Option<(GatewayLink, Instant)>,
+    /// The link that was in use until it fell silent, while no other has come up.
+    silent: Option<(GatewayLink, Instant)>,
     /// The gateway that was taken when one was last left for refusing, and when.
     refuge: Option<(usize, Instant)>,
     /// Whether the first gateway is to be used whenever it answers.
@@ -81,8 +90,10 @@ struct RegionRoute {
     failback: Option<GatewayLink>,
     /// Returns to the preferred gateway, in a row, that soon ended in a stall or a refusal.
     failed_failbacks: u32,
-    /// Links in a row that never came up.
+    /// Links in a row that never came up. One that was given the time of several counts as so many.
     failures: u32,
+    /// How many of those links were [unanswered](LinkPhase::Unanswered).
+    unanswered: u32,
     /// Links in a row that came up and soon fell silent. That looks like overload, not a fault.
     silences: u32,
     hold: Option<Box<Hold>>,
@@ -102,8 +113,10 @@ impl RegionRoutes {
             gateways: shuffled_after(prefers(rank).into(), gateways.to_vec()),
             access: access.clone(),
             link: None,
+            silent: None,
             refuge: None,
             failures: 0,
+            unanswered: 0,
             silences: 0,
             hold: None,
             discovery: Discovery::default(),
@@ -166,6 +179,32 @@ impl RegionRoutes {
         Ok(Way::Held(next_look, why))
     }
 
+    /// Returns once `link` is silent, and the call that waits on it can be sent on one that is up. The
+    /// other arguments are as for [`Self::way`].
+    pub(crate) async fn find_better(&self, link: &GatewayLink, is_pinned: bool, failovers: usize) {
+        let pinned_to = Some(&**link.address()).filter(|_| is_pinned);
+        let dial = async || loop {
+            let Ok(Way::Usual(other)) = self.way(pinned_to, failovers, IfClosed::Send) else {
+                return;
+            };
+            if other.is(link) {
+                // It has just been heard from, and that ends this search.
+                return std::future::pending().await;
+            } else if other.reserve().await.as_ref().map_or_else(is_denial, |_| true) {
+                return;
+            }
+        };
+        loop {
+            link.until_silent(true).await;
+            tokio::select! {
+                biased;
+                () = link.until_silent(false) => lock(&self.0).iter_mut().for_each(RegionRoute::update),
+                // Boxed, to keep the future small for the calls that are on time.
+                () = Box::pin(dial()) => return,
+            }
+        }
+    }
+
     /// Notes a refusal that every gateway of the link's region would give.
     pub(crate) fn on_closed(&self, link: &GatewayLink, pause: Duration, why: &Error) {
         self.change_hold(link, |hold| *hold = Some(Hold::new(pause, why.clone()).into()));
@@ -197,7 +236,7 @@ impl RegionRoutes {
     pub(crate) fn set_access(&self, access: &Access) {
         for route in lock(&self.0).iter_mut() {
             (route.access, route.link, route.failures) = (access.clone(), None, 0);
-            route.failback = None;
+            (route.failback, route.silent, route.unanswered) = (None, None, 0);
         }
     }
 
@@ -231,9 +270,9 @@ impl RegionRoutes {
         }
     }
 
-    /// Whether new calls to its region are given this link.
+    /// Whether the client has yet to find a better link to its region.
     pub(crate) fn is_current(&self, link: &GatewayLink) -> bool {
-        lock(&self.0).iter().any(|route| route.uses(link))
+        lock(&self.0).iter().any(|route| route.keeps(link))
     }
 
     /// Opens a link to another gateway of the same region, if there is one and that `is_allowed`.
@@ -256,11 +295,11 @@ impl RegionRoutes {
     /// Replaces `stalled` with `spare`, unless the client has left `stalled` already.
     pub(crate) fn switch(&self, stalled: &GatewayLink, spare: GatewayLink) {
         let mut routes = lock(&self.0);
-        let Some(route) = routes.iter_mut().find(|route| route.uses(stalled)) else { return };
+        let Some(route) = routes.iter_mut().find(|route| route.keeps(stalled)) else { return };
         route.count_failback();
         let chosen = route.gateways.iter().position(|gateway| gateway == spare.address());
         if let Some(chosen) = chosen {
-            (route.current, route.link) = (chosen, Some((spare, Instant::now())));
+            route.take_up(chosen, (spare, Instant::now()));
         }
     }
 }
@@ -295,6 +334,10 @@ impl RegionRoute {
         self.link.as_ref().is_some_and(|(current, _)| current.is(link))
     }
 
+    fn keeps(&self, link: &GatewayLink) -> bool {
+        self.link.iter().chain(&self.silent).any(|(kept, _)| kept.is(link))
+    }
+
     /// How many times every gateway has failed since one last answered.
     fn rounds(&self) -> u32 {
         self.failures / self.gateways.len() as u32
@@ -307,18 +350,22 @@ impl RegionRoute {
     /// Counts a link that has closed, and moves on to the next gateway.
     fn update(&mut self) {
         self.hold.take_if(|hold| hold.has_lapsed());
+        self.review_silent_link();
         let Some((link, opened)) = &self.link else { return };
         match link.phase() {
             LinkPhase::Dialling => {}
             LinkPhase::Up => {
-                self.failures = 0;
+                (self.failures, self.unanswered, self.silent) = (0, 0, None);
                 if self.prefers_first && self.current != 0 {
                     self.try_failback();
                 }
             }
-            LinkPhase::Unused => (self.link, self.failures) = (None, 0),
-            LinkPhase::Unreachable => {
-                self.failures = self.failures.saturating_add(1);
+            LinkPhase::Unused => (self.link, self.failures, self.unanswered) = (None, 0, 0),
+            phase @ (LinkPhase::Unreachable | LinkPhase::Unanswered) => {
+                let is_unanswered = phase == LinkPhase::Unanswered;
+                let turns = if is_unanswered { 1 << self.slowness_in_first_round() } else { 1 };
+                self.failures = self.failures.saturating_add(turns);
+                self.unanswered = self.unanswered.saturating_add(is_unanswered.into());
                 self.move_on();
             }
             phase @ (LinkPhase::Silent | LinkPhase::Broken) => {
@@ -328,10 +375,42 @@ impl RegionRoute {
                 self.failures = 1;
                 if phase == LinkPhase::Broken {
                     self.discovery.hasten();
+                } else {
+                    self.silent = self.link.take();
                 }
                 self.move_on();
             }
         }
+    }
+
+    /// Goes back to the silent link if that has been heard from before any other has come up.
+    fn review_silent_link(&mut self) {
+        let Some((link, opened)) = self.silent.take_if(|it| it.0.phase() != LinkPhase::Silent)
+        else {
+            return;
+        };
+        let is_replaced = self.link.as_ref().is_some_and(|it| it.0.phase() == LinkPhase::Up);
+        let place = self.gateways.iter().position(|it| it == link.address());
+        if let Some(place) = place.filter(|_| link.phase() == LinkPhase::Up && !is_replaced) {
+            self.take_up(place, (link, opened));
+        }
+    }
+
+    /// Goes on with a link that is up, to the gateway at this `place`.
+    fn take_up(&mut self, place: usize, link: (GatewayLink, Instant)) {
+        (self.current, self.silent) = (place, None);
+        self.link.replace(link).inspect(|(dial, _)| dial.cancel_dial());
+    }
+
+    /// How often the next dial's time doubles for the unanswered ones before it, until the region is down.
+    /// The dials of that round take no longer in all than one of the usual length for each gateway would.
+    fn slowness_in_first_round(&self) -> u32 {
+        let left = (self.gateways.len() as u32).saturating_sub(self.failures);
+        self.slowness().min(left.max(1).ilog2())
+    }
+
+    fn slowness(&self) -> u32 {
+        (self.unanswered / UNANSWERED_PER_DOUBLING).min(MAX_DOUBLINGS)
     }
 
     /// Goes back to the preferred gateway once it answers. No call waits to find that out.
@@ -366,8 +445,9 @@ impl RegionRoute {
 
     /// For a link that is dialled after every gateway has failed `rounds` times.
     fn timing(&self, rounds: u32) -> LinkTiming {
+        let slowness = if rounds == 0 { self.slowness_in_first_round() } else { self.slowness() };
         // Another region is further away.
-        let doublings = rounds + self.silences + u32::from(!self.home);
+        let doublings = rounds.max(slowness) + self.silences + u32::from(!self.home);
         let is_detour = !self.home && self.hold.is_some();
         let most = if is_detour { MAX_DOUBLINGS_ON_DETOUR } else { MAX_DOUBLINGS };
         LinkTiming {

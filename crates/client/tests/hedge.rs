@@ -16,11 +16,11 @@ use tokio::time::{Instant, advance, pause, sleep};
 /// A link is given up for its silence only after 350 ms.
 const PROMPTLY: Duration = ms(20);
 
-const fn ms(millis: u64) -> Duration {
+pub(crate) const fn ms(millis: u64) -> Duration {
     Duration::from_millis(millis)
 }
 
-async fn start() -> (Arc<TestCluster>, Config) {
+pub(crate) async fn start() -> (Arc<TestCluster>, Config) {
     let cluster = Arc::new(TestCluster::start().await);
     pause();
     let watched = Arc::clone(&cluster);
@@ -38,7 +38,7 @@ async fn start() -> (Arc<TestCluster>, Config) {
 }
 
 /// The gateway that the client is using.
-async fn current(cluster: &TestCluster, client: &Client) -> usize {
+pub(crate) async fn current(cluster: &TestCluster, client: &Client) -> usize {
     client.get("e").await.unwrap();
     cluster.state().calls.last().unwrap().0
 }
@@ -47,7 +47,7 @@ async fn transact(client: &Client) {
     assert!(client.write_if([], [update("e").add("n", 1)]).await.unwrap().is_committed());
 }
 
-async fn timed(call: impl Future) -> Duration {
+pub(crate) async fn timed(call: impl Future) -> Duration {
     let began = Instant::now();
     call.await;
     began.elapsed()

@@ -5,5 +5,6 @@ mod closed_region;
 mod hedge;
 mod resend;
 mod shedding;
+mod silence;
 mod slow_links;
 mod spare_names;

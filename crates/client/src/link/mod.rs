@@ -60,10 +60,12 @@ pub(crate) enum LinkPhase {
     #[default]
     Dialling,
     Up,
+    /// A ping is overdue. It is still open, and is up again as soon as the gateway sends anything.
+    Silent,
     /// Closed without ever being up.
     Unreachable,
-    /// Closed because a ping went unanswered.
-    Silent,
+    /// The same, though the gateway's machine took the connection. It may only be busy.
+    Unanswered,
     /// Closed by the gateway, or by an error.
     Broken,
     /// Closed because nobody needed it.
@@ -106,6 +108,8 @@ struct LinkShared {
     state: Mutex<LinkState>,
     /// Notified when a probe ends.
     probe_result: Notify,
+    /// Notified when the link falls silent, and when that ends.
+    silence: Notify,
     stamp_fetch: AsyncMutex<()>,
 }
 
@@ -127,7 +131,7 @@ struct LinkState {
     probe: PingState,
     /// The level on the latest answer, if that had one, and when it came.
     level: Option<(Level, Instant)>,
-    /// When the gateway last refused a call for overload, or said that it is busy.
+    /// When the gateway last refused a call for overload, said that it is busy, or ended a silence.
     overloaded: Option<Instant>,
     driver: Option<Waker>,
 }
@@ -141,8 +145,9 @@ pub(crate) struct SendPermit<'a> {
 impl GatewayLink {
     pub(crate) fn open(address: Arc<str>, access: Access, timing: LinkTiming) -> Self {
         let (permits, state, probe_result) = (Semaphore::new(0), Mutex::default(), Notify::new());
-        let stamp_fetch = AsyncMutex::default();
-        let shared = Arc::new(LinkShared { address, permits, state, probe_result, stamp_fetch });
+        let (silence, stamp_fetch) = Default::default();
+        let shared =
+            Arc::new(LinkShared { address, permits, state, probe_result, silence, stamp_fetch });
         let _driver = Arc::new(AbortOnDrop(driver::spawn(shared.clone(), access, timing)));
         Self { shared, _driver }
     }
@@ -153,6 +158,29 @@ impl GatewayLink {
 
     pub(crate) fn phase(&self) -> LinkPhase {
         lock(&self.shared.state).phase
+    }
+
+    /// Waits until it is [silent](LinkPhase::Silent), or until it is not.
+    pub(crate) async fn until_silent(&self, is_silent: bool) {
+        loop {
+            let changed = self.shared.silence.notified();
+            if (self.phase() == LinkPhase::Silent) == is_silent {
+                return;
+            }
+            changed.await;
+        }
+    }
+
+    /// Why a call has left it.
+    pub(crate) fn silence(&self) -> Error {
+        Error::new(Code::Unavailable, format!("gateway {}: it does not answer", self.address()))
+    }
+
+    /// Closes it unless it has come up, so that the calls which wait for it look for another.
+    pub(crate) fn cancel_dial(&self) {
+        if self.phase() == LinkPhase::Dialling {
+            self.shared.close(LinkPhase::Unused, "another has answered first");
+        }
     }
 
     /// Known once the link is up.
@@ -249,8 +277,25 @@ impl LinkState {
 
 impl LinkShared {
     fn mark_up(&self) {
-        lock(&self.state).phase = LinkPhase::Up;
-        self.permits.add_permits(SESSION_REQUESTS);
+        let phase = &mut lock(&self.state).phase;
+        if *phase == LinkPhase::Dialling {
+            *phase = LinkPhase::Up;
+            self.permits.add_permits(SESSION_REQUESTS);
+        }
+    }
+
+    fn set_silent(&self, is_silent: bool) {
+        let mut state = lock(&self.state);
+        match (state.phase, is_silent) {
+            (LinkPhase::Up, true) => state.phase = LinkPhase::Silent,
+            // It was only slow, and is likely to be so again.
+            (LinkPhase::Silent, false) => {
+                (state.phase, state.overloaded) = (LinkPhase::Up, Some(Instant::now()));
+            }
+            _ => return,
+        }
+        drop(state);
+        self.silence.notify_waiters();
     }
 
     fn answer(&self, tag: u64, body: &[u8]) {
@@ -283,8 +328,8 @@ impl LinkShared {
     fn close_with(&self, phase: LinkPhase, code: Code, why: &str) {
         let mut state = lock(&self.state);
         let phase = match state.phase {
-            LinkPhase::Dialling => LinkPhase::Unreachable,
-            LinkPhase::Up => phase,
+            LinkPhase::Dialling if phase != LinkPhase::Unanswered => LinkPhase::Unreachable,
+            LinkPhase::Dialling | LinkPhase::Up | LinkPhase::Silent => phase,
             _ => return,
         };
         let why = Error::new(code, format!("gateway {}: {why}", self.address));
