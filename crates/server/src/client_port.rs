@@ -14,7 +14,7 @@ use tokio::net::TcpListener;
 use tokio::task::JoinSet;
 
 use crate::admin::Admin;
-use crate::executors::{acceptors, handshakes};
+use crate::executors::{acceptors, client_handshakes};
 use crate::front::{self, Authenticator, FrontEnd, GatewayJob, Service};
 use crate::inbox::{Inbox, InboxItem};
 use crate::metrics::CallMetrics;
@@ -67,7 +67,7 @@ impl ClientPort {
         let routes = admin.routes().merge(stop::close_connections(api, Arc::clone(admin)));
         let routes = front::in_region(routes, cluster.region_of(index));
         let authenticator = match local.keyring.clone() {
-            Some(keyring) => Authenticator::secured(keyring, handshakes()?),
+            Some(keyring) => Authenticator::secured(keyring, client_handshakes()?),
             None => Authenticator::plain(&cluster.nodes()[index].api),
         };
         let authenticator = authenticator.with_memory_for_streams(queues.streams);

@@ -199,6 +199,13 @@ pub(crate) fn handshakes() -> io::Result<Handle> {
     Ok(drive("handshakes", Builder::new_current_thread().enable_time().build()?))
 }
 
+/// The same for clients, at a lower priority. A call that handshakes make late costs its caller another.
+pub(crate) fn client_handshakes() -> io::Result<Handle> {
+    let thread = handshakes()?;
+    thread.spawn(async { lower_priority() });
+    Ok(thread)
+}
+
 /// Threads for background work. They, and any threads that they start, have a lower priority than
 /// executors.
 pub(crate) fn background_runtime() -> io::Result<Runtime> {

@@ -306,6 +306,23 @@ async fn calls_do_not_wait_for_handshakes() {
     handshakes.shutdown_background();
 }
 
+/// The gateway runs on this thread, so it meets each caller only after that has done all this.
+#[tokio::test]
+async fn no_handshake_is_begun_for_a_caller_that_has_left() {
+    let gateway = Secured::start(10).await;
+    for has_left in [false, true] {
+        let mut caller = std::net::TcpStream::connect(&gateway.cluster.nodes()[0].api).unwrap();
+        // An empty ClientHello, which TLS answers with an alert.
+        std::io::Write::write_all(&mut caller, &[22, 3, 1, 0, 4, 1, 0, 0, 0]).unwrap();
+        if has_left {
+            caller.shutdown(std::net::Shutdown::Write).unwrap();
+        }
+        caller.set_nonblocking(true).unwrap();
+        let answer = timeout(LONG, TcpStream::from_std(caller).unwrap().read_u8()).await.unwrap();
+        assert_eq!(answer.is_err(), has_left);
+    }
+}
+
 #[tokio::test]
 async fn a_holder_keeps_to_its_connections_and_its_rate() {
     let gateway = Secured::start(10).await;

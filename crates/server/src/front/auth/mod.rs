@@ -238,8 +238,7 @@ impl ConnectionAuth {
         match &*self.authenticator.policy {
             AuthPolicy::Plain { .. } => Ok(socket.into()),
             AuthPolicy::Secured { keyring, queues, .. } => {
-                let handshake = queues.run(self.address, keyring.accept_client(socket));
-                timeout(HANDSHAKE_TIMEOUT, handshake).await?
+                timeout(HANDSHAKE_TIMEOUT, queues.accept(self.address, socket, keyring)).await?
             }
         }
     }
