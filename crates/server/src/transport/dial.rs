@@ -3,6 +3,9 @@
 //! The kernel retries a lost SYN only after seconds. So a fresh attempt starts several times a
 //! second, without waiting for the earlier ones. A lost attempt looks like a slow one, so most time
 //! out soon, and every few attempts one is given long enough for any network.
+//!
+//! A link's first attempt is its own, and so is one after news of a heal. All others come out of the node's
+//! [budget](super::dial_budget), so that a long cut makes no storm.
 
 use std::io;
 use std::io::ErrorKind::{BrokenPipe, ConnectionRefused, ConnectionReset, UnexpectedEof};
@@ -13,6 +16,7 @@ use anyhow::{Error, Result, bail};
 use meridian_api::dial::connect_with;
 use meridian_api::trust::MaybeTlsStream;
 use tokio::io::AsyncWriteExt;
+use tokio::sync::watch;
 use tokio::task::JoinSet;
 use tokio::time::error::Elapsed;
 use tokio::time::{Instant, sleep_until, timeout};
@@ -20,6 +24,7 @@ use tokio::time::{Instant, sleep_until, timeout};
 use super::hello::{Hello, HelloError, mismatch};
 use super::local_node::{LinkKey, LocalNode};
 use super::socket::{tune, widen_window};
+use crate::lock;
 
 /// A handshake takes three round trips with TLS, and each may take two seconds.
 pub(super) const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(8);
@@ -27,6 +32,8 @@ pub(super) const DIAL_INTERVAL: Duration = Duration::from_millis(150);
 /// One attempt in this many has the whole of [`HANDSHAKE_TIMEOUT`]; twice as many have half of it,
 /// and so on. So at most this many reach the other node before the first is answered.
 pub(super) const SPARE_ATTEMPTS: u32 = 8;
+/// A heal brings news for each node, so an attempt that news has prompted is given this long by itself.
+const NEWS_INTERVAL: Duration = Duration::from_secs(1);
 
 /// A connection whose handshake is complete, and the process that it reached.
 pub(super) type DialResult = (MaybeTlsStream, u64);
@@ -36,15 +43,28 @@ pub(super) struct Dialler<'a> {
     key: LinkKey,
     node: &'a Arc<LocalNode>,
     attempts: JoinSet<Result<Result<DialResult>, Elapsed>>,
-    started: u32,
+    /// Whether its next attempt needs nothing from the budget.
+    has_own_attempt: bool,
     next_attempt: Instant,
+    news: watch::Receiver<()>,
+    heeds_news_from: Instant,
     last_warning: String,
 }
 
 impl<'a> Dialler<'a> {
     pub(super) fn new(key: LinkKey, node: &'a Arc<LocalNode>) -> Self {
         let (attempts, last_warning) = Default::default();
-        Self { key, node, attempts, started: 0, next_attempt: Instant::now(), last_warning }
+        let (now, news) = (Instant::now(), lock(&node.dials).news(node.place_of(key.host).0));
+        Self {
+            key,
+            node,
+            attempts,
+            has_own_attempt: true,
+            next_attempt: now,
+            news,
+            heeds_news_from: now,
+            last_warning,
+        }
     }
 
     /// Tries until it succeeds.
@@ -56,19 +76,25 @@ impl<'a> Dialler<'a> {
         }
     }
 
-    /// Returns when an attempt has ended; or, if it `may_start` one, when it has done that.
+    /// Returns when an attempt has ended; or, if it `may_start` one, when it has tried to.
     pub(super) async fn step(&mut self, may_start: bool) -> Option<DialResult> {
+        let heeds_news = may_start && Instant::now() >= self.heeds_news_from;
         tokio::select! {
             biased;
             Some(ended) = self.attempts.join_next() => match ended.ok()?.ok()? {
                 Ok(reached) => return Some(reached),
                 Err(error) => {
                     if is_refusal(&error) {
-                        self.node.report_refusal(self.key);
+                        self.node.report_refusal(self.key.host);
+                        self.heeds_news_from = Instant::now();
                     }
                     self.warn(error.to_string());
                 }
             },
+            Ok(()) = self.news.changed(), if heeds_news => {
+                (self.has_own_attempt, self.heeds_news_from) = (true, Instant::now() + NEWS_INTERVAL);
+                self.start();
+            }
             () = sleep_until(self.next_attempt), if may_start => self.start(),
             else => std::future::pending().await,
         }
@@ -76,11 +102,20 @@ impl<'a> Dialler<'a> {
     }
 
     fn start(&mut self) {
-        let shares = 1 << (self.started | SPARE_ATTEMPTS).trailing_zeros();
-        let limit = HANDSHAKE_TIMEOUT * shares / SPARE_ATTEMPTS;
-        self.attempts.spawn(timeout(limit, attempt(self.key, Arc::clone(self.node))));
-        self.started = self.started.wrapping_add(1);
-        self.next_attempt = Instant::now() + DIAL_INTERVAL;
+        let now = Instant::now();
+        self.next_attempt = now + DIAL_INTERVAL;
+        let number = match std::mem::take(&mut self.has_own_attempt) {
+            true => Ok(0),
+            false => lock(&self.node.dials).take(now, self.node.place_of(self.key.host)),
+        };
+        match number {
+            Ok(number) => {
+                let shares = 1 << (number | SPARE_ATTEMPTS).trailing_zeros();
+                let limit = HANDSHAKE_TIMEOUT * shares / SPARE_ATTEMPTS;
+                self.attempts.spawn(timeout(limit, attempt(self.key, Arc::clone(self.node))));
+            }
+            Err(due) => self.next_attempt = self.next_attempt.min(due),
+        }
     }
 
     fn warn(&mut self, warning: String) {

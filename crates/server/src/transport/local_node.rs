@@ -6,13 +6,14 @@ use std::time::Duration;
 
 use arc_swap::ArcSwap;
 use meridian_api::trust::Keyring;
-use meridian_model::Cluster;
 use meridian_model::cluster::Membership;
+use meridian_model::{Cluster, Region};
 use meridian_protocol::{AdminCommand, Input};
 use meridian_steward::NodeMessage;
 use tokio::time::Instant;
 
 use super::NodeLayout;
+use super::dial_budget::DialBudget;
 use super::hello::{Channel, Hello};
 use super::processes::{Contact, RemoteProcesses};
 use super::read_buffer::BufferPool;
@@ -31,6 +32,7 @@ pub(crate) struct LocalNode {
     pub(super) processes: RemoteProcesses,
     /// One for each node of its region that it has met.
     pub(super) neighbours: Mutex<BTreeMap<usize, Arc<Contact>>>,
+    pub(super) dials: Mutex<DialBudget>,
     pub(super) started: Instant,
     pub(crate) keyring: Option<Arc<Keyring>>,
     pub(crate) agent: Inbox,
@@ -61,16 +63,22 @@ impl LocalNode {
         self.agent.offer(InboxItem::Node(from, message.into()), bytes);
     }
 
-    /// Tells each replica here that the member of its group at the far end of this link has stopped.
-    pub(super) fn report_refusal(&self, link: LinkKey) {
+    /// Tells each replica here that any member of its group on this node has stopped.
+    pub(super) fn report_refusal(&self, host: usize) {
+        lock(&self.dials).on_refused(Instant::now(), self.place_of(host));
         let layout = self.layout.load();
         for (own, inbox) in layout.inboxes.iter().filter(|(own, _)| own.lane().is_some()) {
             for lane in layout.cluster.lanes() {
-                if layout.locate(own.in_lane(lane)) == Some((link.host, link.channel.to)) {
+                if layout.locate(own.in_lane(lane)).is_some_and(|(its, _)| its == host) {
                     inbox.offer(InboxItem::Input(Input::Admin(AdminCommand::HasStopped(lane))), 0);
                 }
             }
         }
+    }
+
+    /// As the [`DialBudget`] knows a node.
+    pub(super) fn place_of(&self, host: usize) -> (Region, usize) {
+        (self.cluster().region_of(host), host)
     }
 
     /// Whether it is in another region, and has not been removed.
@@ -82,6 +90,7 @@ impl LocalNode {
 
     /// Nothing is fenced off within a region, where a record names the boot that it is for.
     pub(super) fn meet(&self, host: usize, process: u64) -> Arc<Contact> {
+        lock(&self.dials).on_met(self.place_of(host));
         match self.is_member_abroad(host) {
             true => self.processes.meet(&self.cluster(), host, process),
             false => Arc::clone(lock(&self.neighbours).entry(host).or_default()),

@@ -608,6 +608,46 @@ async fn in_a_secured_cluster_a_node_speaks_only_as_its_certificate_says() {
     assert!(receive(&b, sent.len()).await == sent);
 }
 
+/// One listener stands for all six nodes abroad. It is silent at first, as a tunnel's near end is in a cut.
+#[tokio::test]
+async fn the_links_to_nodes_that_are_out_of_reach_share_their_dials_and_all_return_together() {
+    let (listener, address) = bind().await;
+    let mut file = ClusterFile::example(ClusterId(1), &["east", "central", "west"], 3, 3);
+    file.nodes.iter_mut().for_each(|node| node.peer.clone_from(&address));
+    let (east, began) = (host(&Arc::new(Cluster::new(file).unwrap()), 0, None), Instant::now());
+    east.dial_ahead();
+    let (links, mut open) = (east.links().len(), Vec::new());
+    let accept = async || timeout(LONG, listener.accept()).await.expect("it dials").unwrap().0;
+    while open.len() < links + 6 + 20 {
+        open.push(accept().await);
+    }
+    let intervals = began.elapsed().div_duration_f64(dial::DIAL_INTERVAL);
+    assert!(intervals >= 7.0, "{} dials for {links} links in {intervals} intervals", open.len());
+
+    let answer = async {
+        loop {
+            let mut stream = accept().await;
+            let Ok(Hello { config_hash, from, to, channel, .. }) = Hello::read(&mut stream).await
+            else {
+                continue;
+            };
+            let channel = channel.reversed();
+            let ours = Hello { config_hash, from: to, to: from, process: 1, channel };
+            let _closed = stream.write_all(&ours.to_bytes()).await;
+            open.push(stream);
+        }
+    };
+    let all_return = async {
+        while east.local.traffic.connections.get() < links as u64 {
+            sleep(dial::DIAL_INTERVAL / 10).await;
+        }
+    };
+    tokio::select! {
+        () = answer => {}
+        returned = timeout(LONG, all_return) => returned.expect("every link has a connection"),
+    }
+}
+
 #[cfg(target_os = "linux")]
 #[tokio::test]
 async fn no_connection_uses_bbr() {
