@@ -36,6 +36,11 @@ impl TimeIndex {
         }
     }
 
+    /// Those that it has sampled, in order.
+    pub(crate) fn positions(&self) -> impl Iterator<Item = Position> {
+        self.samples.iter().map(|(_, position)| *position)
+    }
+
     /// Has this much log time count for nothing.
     pub(crate) fn postpone(&mut self, span: Duration) {
         self.samples.iter_mut().for_each(|(then, _)| *then = *then + span);

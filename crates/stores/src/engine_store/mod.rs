@@ -50,6 +50,9 @@ pub trait Schema: Sized + Send + Sync + 'static {
     /// `engine` is empty, or holds the rows of a save.
     fn open(engine: Arc<dyn Engine>, spec: &StoreSpec) -> Result<Self>;
 
+    /// Follows `open`, with the ages of the positions that the rows were saved with.
+    fn recall_ages(&mut self, _ages: &TimeIndex) {}
+
     /// Fills an empty engine. To bound its memory it may call [`Engine::load`].
     fn import(&self, dataset: &dyn Dataset, done: &AtomicU64) -> Result<()>;
 
@@ -268,7 +271,8 @@ impl<S: Schema> EngineStore<S> {
 
     /// Starts serving rows that are saved with `header`.
     fn resume(&self, writer: &mut StoreWriter, header: StoreHeader) -> Result<()> {
-        let schema = S::open(Arc::clone(&self.engine), &self.spec)?;
+        let mut schema = S::open(Arc::clone(&self.engine), &self.spec)?;
+        schema.recall_ages(&header.versions);
         let (mark, horizon) = (header.mark, header.horizon());
         if let Some(factory) = schema.compaction_filter(horizon) {
             self.engine.set_compaction_filter(factory);

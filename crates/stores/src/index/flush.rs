@@ -3,7 +3,8 @@
 //! This is the only place where a stale posting is removed. It is found by its doc id, so no write
 //! has to know the value that it replaces. One pass rewrites every page that has a stale posting,
 //! and is deferred until there are enough changes to pay for it. Each change that is applied
-//! meanwhile *owes* it a fixed effort, which paces it. Nothing waits for it: memory may overflow.
+//! meanwhile *owes* it a fixed effort, which paces it. Nothing waits for it: memory may overflow. While
+//! there is an overflow, the passing of time pays for it too.
 //!
 //! A page changes only for entities that have a recent change at or before `through`, and queries
 //! at `through` or later take those from the changes. So a half-finished flush shows in no answer, and a

@@ -48,9 +48,14 @@ fn cell_in(change_key: &[u8]) -> Result<Cell> {
 pub(super) struct OverflowedSteps(VecDeque<Range<Position>>);
 
 impl OverflowedSteps {
-    /// Where the steps of an earlier boot end is not known, so they count as one.
-    pub(super) fn new(flushed: Position, overflowed: Position) -> Self {
-        Self(std::iter::once(flushed.next()..overflowed).collect())
+    /// The steps of an earlier boot are not known, but none goes on past any of these `ends_of_batches`.
+    pub(super) fn new(
+        (mut flushed, overflowed): (Position, Position),
+        ends_of_batches: impl Iterator<Item = Position>,
+    ) -> Self {
+        let unflushed = flushed.next()..overflowed;
+        let ends = ends_of_batches.filter(|end| unflushed.contains(end)).chain([overflowed]);
+        Self(ends.map(|end| std::mem::replace(&mut flushed, end).next()..end).collect())
     }
 
     pub(super) fn push(&mut self, first: Position, last: Position) {

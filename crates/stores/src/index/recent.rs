@@ -8,6 +8,7 @@ use std::collections::{BTreeMap, VecDeque};
 use std::ops::Range;
 
 use meridian_model::{Position, UnorderedMap};
+use xxhash_rust::xxh3::xxh3_64;
 
 use super::change_log::LoggedChange;
 use super::columns::IndexColumns;
@@ -28,6 +29,11 @@ const LIST_EFFORT: usize = 256;
 
 /// What a change takes in `latest`, on average.
 const LATEST_BYTES: usize = 8;
+
+/// About one change in this many is a shortcut into its chain.
+const SHORTCUT_EVERY: u32 = 64;
+/// Nearly every walk along a chain ends within this many steps, and looks for no shortcut.
+const STEPS_BEFORE_SHORTCUT: usize = 8;
 
 struct ColumnChange {
     position: Position,
@@ -58,6 +64,8 @@ pub(super) struct RecentChanges {
     len: usize,
     /// By column: the end of each entity's chain.
     latest: Vec<UnorderedMap<ShortDocId, ChangeNumber>>,
+    /// A sample of the changes that have predecessors, so that no search walks a hot entity's whole chain.
+    shortcuts: BTreeMap<(ColumnId, ShortDocId, Position), ChangeNumber>,
     lexicon: Lexicon,
     pub(super) values: RecentValues,
     /// The pages include every change through here, so any of those that are still held are ignored.
@@ -67,8 +75,19 @@ pub(super) struct RecentChanges {
 impl RecentChanges {
     pub(super) fn new(layout: RowLayout, flushed: Position) -> Self {
         let (chunks, successors, origin, skipped, len, latest, lexicon) = Default::default();
-        let values = RecentValues::new(layout);
-        Self { chunks, successors, origin, skipped, len, latest, lexicon, values, flushed }
+        let (shortcuts, values) = (BTreeMap::new(), RecentValues::new(layout));
+        Self {
+            chunks,
+            successors,
+            origin,
+            skipped,
+            len,
+            latest,
+            shortcuts,
+            lexicon,
+            values,
+            flushed,
+        }
     }
 
     pub(super) fn len(&self) -> usize {
@@ -99,7 +118,10 @@ impl RecentChanges {
         for (&LoggedChange { position, entity, column, .. }, &previous) in
             records.iter().zip(&links)
         {
-            let entity = entity as ShortDocId;
+            let (entity, number) = (entity as ShortDocId, first.wrapping_add(self.len as u32));
+            if previous != 0 && is_sampled(number) {
+                self.shortcuts.insert((column, entity, position), number);
+            }
             self.push(ColumnChange { position, entity, column, previous, next: 0 });
         }
         for (slot, &back) in (self.skipped + start..).zip(&links).filter(|(_, back)| **back != 0) {
@@ -156,7 +178,10 @@ impl RecentChanges {
     /// Drops the oldest changes. Their postings are ignored, and stay until `prune`.
     pub(super) fn forget(&mut self, count: usize) {
         for nth in 0..count {
-            let ColumnChange { entity, column, next, .. } = *self.change(nth);
+            let ColumnChange { position, entity, column, next, .. } = *self.change(nth);
+            if is_sampled(self.first().wrapping_add(nth as u32)) {
+                self.shortcuts.remove(&(column, entity, position));
+            }
             if next == 0 {
                 self.latest[column as usize].remove(&entity);
             }
@@ -191,6 +216,11 @@ impl RecentChanges {
         let slot = self.skipped + nth;
         &self.chunks[slot / CHUNK][slot % CHUNK]
     }
+}
+
+/// It goes by a hash, since a hot entity's changes may come at any fixed stride.
+fn is_sampled(change: ChangeNumber) -> bool {
+    xxh3_64(&change.to_le_bytes()).is_multiple_of(SHORTCUT_EVERY.into())
 }
 
 /// A change's index among those held; negative if it has been dropped.
@@ -319,13 +349,33 @@ impl<'a> AsOf<'a> {
     }
 
     fn last(self, entity: DocId, column: ColumnId) -> Option<usize> {
-        let latest = self.recent.latest.get(column as usize)?.get(&entity.try_into().ok()?)?;
-        let mut nth = rank(*latest, self.recent.first()) as usize;
-        while nth >= self.len {
-            let back = self.recent.change(nth).previous as usize;
-            nth = nth.checked_sub(back).filter(|_| back != 0)?;
-        }
-        (nth >= self.from).then_some(nth)
+        self.walk_back(entity, column).find(|nth| *nth < self.len).filter(|nth| *nth >= self.from)
+    }
+
+    /// The indexes of a chain's changes, from its end. It may skip those that are past the snapshot.
+    fn walk_back(self, entity: DocId, column: ColumnId) -> impl Iterator<Item = usize> {
+        let (recent, first) = (self.recent, self.recent.first());
+        let latest = move || recent.latest.get(column as usize)?.get(&entity.try_into().ok()?);
+        let (mut at, mut steps) = (None::<usize>, 0);
+        std::iter::from_fn(move || {
+            steps += 1;
+            let Some(nth) = at else {
+                at = Some(rank(*latest()?, first) as usize);
+                return at;
+            };
+            let ColumnChange { position, entity, previous, .. } = *recent.change(nth);
+            let shortcut = || {
+                let past = recent.change(self.len.min(nth)).position;
+                let (_, to) = recent
+                    .shortcuts
+                    .range((column, entity, past)..(column, entity, position))
+                    .next()?;
+                Some(rank(*to, first) as usize)
+            };
+            let back = || nth.checked_sub(previous as usize).filter(|_| previous != 0);
+            at = Some((steps == STEPS_BEFORE_SHORTCUT).then(shortcut).flatten().or_else(back)?);
+            at
+        })
     }
 
     /// Spends some `effort` on building a zone's delta, and returns whether it is complete.
@@ -432,6 +482,31 @@ mod tests {
                 }
             }
         }
+    }
+
+    #[test]
+    fn a_hot_entitys_last_change_at_any_position_is_found_in_few_steps() {
+        let mut recent = RecentChanges::new(RowLayout::TINY, Position::ZERO);
+        let change = |nth: u64| LoggedChange {
+            position: Position(nth + 1),
+            entity: nth % 2,
+            column: 0,
+            value: None,
+        };
+        let attributes = Attributes { text: ["notes".into()].into(), ..Attributes::default() };
+        recent.record(&Vec::from_iter((0..200_000).map(change)), &IndexColumns::new(&attributes));
+        recent.forget(10_000);
+        for position in (9_990..10_010).chain((10_010..=200_000).step_by(997)) {
+            for entity in [0, 1] {
+                let then = recent.as_of(Position(position));
+                let last = Some(position - (position - 1 - entity) % 2).filter(|it| *it > 10_000);
+                assert_eq!(then.last_change(entity, 0), last.map(Position));
+                let steps = then.walk_back(entity, 0).take_while(|nth| *nth >= then.len).count();
+                assert!(steps < 1_000, "{steps} steps to position {position}");
+            }
+        }
+        recent.forget(recent.len());
+        assert!(recent.shortcuts.is_empty());
     }
 
     #[test]

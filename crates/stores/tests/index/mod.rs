@@ -1,5 +1,6 @@
 //! The index against its reference model.
 
+mod ageing;
 mod flushing;
 mod overtaken;
 mod reference;
