@@ -28,5 +28,6 @@ mod slow_machine;
 mod stamps;
 mod starting;
 mod turns;
+mod values;
 mod watchdog;
 mod watches;

@@ -279,6 +279,58 @@ fn a_caller_who_has_announced_and_is_handed_nothing_assumes_the_snapshots_value_
     assert_eq!(pending, [(Field::new(HOT, "slot"), None)]);
 }
 
+#[test]
+fn stored_values_are_listed_as_pending_only_while_they_are_as_small_as_announced_ones() {
+    for (bytes, repeats, listed) in [(3_000, 1, 1), (3_000, 30, 0), (1 << 20, 1, 0)] {
+        let mut rig = TurnHarness::idle();
+        let announced = Rehearsal::Done(vec![(Field::new(HOT, "slot"), None); repeats]);
+        let wanted = vec![(HOT.into(), Selection::only(["slot"]))];
+        rig.hear(Message::Progress(progress(2, 5)));
+        rig.gateway.call(Call::read(wanted, At::Recent, Some(announced)));
+        let asked = rig.gateway.tick().queries.remove(0);
+        let slot = query::Cell::unmarked("slot", Position::ZERO, Some("x".repeat(bytes).into()));
+        let state = query::EntityState { cells: vec![slot], removed_at: None };
+        rig.gateway.answer(&asked, 5, found(&asked, &state, 0));
+        rig.hear(rig.metadata());
+        rig.signal(rig.requests[0].correlation_id, TurnSignal::Pending(Vec::new()));
+        let (.., pending) = rig.gateway.result().unwrap().unwrap().reply.into_read().unwrap();
+        assert_eq!(pending.len(), listed);
+    }
+}
+
+#[test]
+fn only_a_caller_who_may_write_the_hot_entity_waits_in_its_chain() {
+    for (prefix, places) in [("container/", 1), ("guest/", 0)] {
+        let mut rig = TurnHarness::idle();
+        rig.gateway.caller.writable = KeyScope::Prefixes([prefix.into()].into());
+        let wanted = [HOT, "guest/1"].map(|key| (key.into(), Selection::only(["slot"])));
+        let announced = Rehearsal::Done(vec![(Field::new(HOT, "slot"), Some(7.into()))]);
+        rig.gateway.call(Call::read(wanted.to_vec(), At::Recent, Some(announced)));
+        for asked in rig.gateway.tick().queries {
+            rig.gateway.answer(&asked, 0, found(&asked, &Default::default(), 0));
+        }
+        rig.hear(rig.metadata());
+        assert_eq!((rig.requests.len(), rig.announced.len()), (places, places));
+        assert_eq!(rig.gateway.ended().len(), 1 - places);
+    }
+}
+
+/// A chain hands a link's conditions on, as the values that the link will leave.
+#[test]
+fn only_a_caller_who_may_write_the_hot_entity_sends_links() {
+    for (prefix, is_link) in [("container/", true), ("guest/", false)] {
+        let (mut rig, link) = given_pending_values();
+        rig.gateway.caller.writable = KeyScope::Prefixes([prefix.into()].into());
+        rig.gateway.call(transact(Transaction { conditions: vec![link], ..Default::default() }));
+        let mut sent = rig.gateway.tick();
+        if let Some(asked) = sent.queries.pop() {
+            rig.gateway.answer(&asked, 5, found(&asked, &Default::default(), 0));
+            sent = rig.gateway.tick();
+        }
+        assert_eq!(sent.proposals[0].caller.turn_claim.is_some(), is_link);
+    }
+}
+
 /// A reader has seen the slot at position 5, and has been given a pending value. Gives its link's condition.
 fn given_pending_values() -> (TurnHarness, Condition) {
     let mut rig = TurnHarness::idle();

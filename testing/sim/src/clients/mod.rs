@@ -332,10 +332,10 @@ impl SimClient {
         let timeout = timeout * (1 + (2 * self.sim.plan.longest_round_trip()).as_secs() as u32);
         let token = self.identity.borrow().token.clone();
         let from = CallerId {
-            is_library: false,
             holder: token.as_ref().map(|it| it.holder().clone()),
             session: self.connection,
             connection: self.connection,
+            ..CallerId::default()
         };
         let context =
             CallContext { cover: session.cover.clone(), token, from, ..CallContext::default() };

@@ -1,5 +1,5 @@
-//! Works out what a call needs of each [resource](meridian_flow::Resource). Watches and operators'
-//! calls claim nothing, and so are never held back.
+//! Works out what a call needs of each [resource](meridian_flow::Resource). Operators' calls claim
+//! nothing, and so are never held back. A watch claims only for the values that it reads.
 
 use meridian_flow::{Claim, Class, Resource, Shared, work};
 use meridian_model::api::{Ack, Call, PlainWrite};

@@ -18,7 +18,7 @@ use meridian_flow::{
 };
 use meridian_model::api::{CallRequest, Error};
 use meridian_model::shedding::{Priority, Stage};
-use meridian_model::{Cluster, Instant, Key, Lane, Region, Stripe};
+use meridian_model::{Cluster, Instant, Key, KeyScope, Lane, Region, Stripe};
 use meridian_protocol::{Demand, RegionMetadata};
 
 pub(crate) use self::claims::{ChangeWork, read_claim};
@@ -63,6 +63,10 @@ impl Permit {
         self.from.holder.as_ref()
     }
 
+    pub(crate) fn writable(&self) -> &KeyScope {
+        &self.from.writable
+    }
+
     /// If the call waits in the scheduler: until when it may, and its class.
     pub(crate) fn queued(&self) -> Option<(Instant, Class)> {
         if let Standing::Queued { until, class } = self.standing {
@@ -100,6 +104,8 @@ pub(crate) struct Admission {
     scheduler: Scheduler,
     shedder: Shedder,
     memory: Ledger<()>,
+    /// The memory of the calls whose replies the host has yet to take, and so to charge for.
+    untaken: Vec<Charge>,
     cores: CoreUsage,
     disks: DiskPressureView,
     /// Some store's shard is out of disk space.
@@ -114,6 +120,7 @@ impl Admission {
             scheduler: Scheduler::new(now, cluster.gateways(home).len(), MEMORY_BYTES),
             shedder: Shedder::default(),
             memory: Ledger::new(MEMORY_BYTES),
+            untaken: Vec::new(),
             cores: CoreUsage::default(),
             disks: DiskPressureView::new(cluster),
             has_full_shard: false,
@@ -151,7 +158,8 @@ impl Admission {
 
     pub(crate) fn leave(&mut self, permit: &mut Permit, was_served: bool) {
         if std::mem::take(&mut permit.bytes) > 0 {
-            self.memory.release(std::mem::take(&mut permit.charge));
+            let charge = std::mem::take(&mut permit.charge);
+            if was_served { self.untaken.push(charge) } else { self.memory.release(charge) }
         }
         if was_served && let Standing::Admitted(claim) | Standing::MadeWay(claim) = &permit.standing
         {
@@ -160,13 +168,21 @@ impl Admission {
         self.release(permit);
     }
 
+    /// The host is taking the replies of all the calls that have left.
+    pub(crate) fn on_replies_taken(&mut self) {
+        self.untaken.drain(..).for_each(|charge| self.memory.release(charge));
+    }
+
     /// Counts what a call has fetched and must now keep.
     pub(crate) fn charge(&mut self, permit: &mut Permit, more: usize) -> Result<(), Error> {
-        if self.memory.resize(&mut permit.charge, permit.bytes + more).is_err() {
-            return Err(self.refuse_for(Resource::Memory));
-        }
-        permit.bytes += more;
-        Ok(())
+        if self.try_charge(permit, more) { Ok(()) } else { Err(self.refuse_for(Resource::Memory)) }
+    }
+
+    /// For what the call can do without. Returns whether there was room.
+    pub(crate) fn try_charge(&mut self, permit: &mut Permit, more: usize) -> bool {
+        let has_room = self.memory.resize(&mut permit.charge, permit.bytes + more).is_ok();
+        permit.bytes += if has_room { more } else { 0 };
+        has_room
     }
 
     /// Counts the queries that a call is about to keep, in place of its earlier ones. They may be

@@ -67,6 +67,7 @@ pub(super) fn open(
         Call::Read { entities, at } => entry.with(Get::new(entities, at, None)),
         Call::PipelinedRead { entities, at, rehearsal } => {
             let field = parts.log.hot_fields().field_of_read(now, &entities);
+            let field = field.filter(|it| entry.call.permit.writable().admits(&it.entity));
             let link =
                 field.map(|field| Box::new(Link::new(&field, &entities, rehearsal, cluster)));
             entry.with(Get::new(entities, at, link))

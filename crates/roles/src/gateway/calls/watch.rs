@@ -60,6 +60,7 @@ impl Watch {
 
     fn advance(&mut self, cx: &mut Context) -> Step {
         self.enter(State::CatchingUp, cx);
+        cx.admission.release(&mut cx.call.permit);
         let (at, follows_zero) =
             (self.after.map_or(At::Recent, At::AtLeast), self.after == Some(Position::ZERO));
         let needs = Needs { at, follows_zero, ..Needs::default() };
@@ -111,23 +112,23 @@ impl Watch {
     /// Takes a store's answer to the [`ValueFetch`], which the state must have.
     fn take_values(&mut self, id: CorrelationId, answer: Answer, cx: &mut Context) -> Step {
         let State::Fetching { fetch, .. } = &mut self.state else { return Ok(None) };
-        let answers = match cx.gather(&mut fetch.gather, id, answer)? {
-            Gathered::Partly => return Ok(None),
-            Gathered::Whole(answers) => Ok(answers),
-            Gathered::Failed(error) => Err(error),
+        let Some(gather) = &mut fetch.gather else { return Ok(None) };
+        let is_whole = match cx.gather(gather, id, answer)? {
+            Gathered::Partly => false,
+            Gathered::Whole(answers) => fetch.take(answers, cx)?,
+            Gathered::Failed(error) => {
+                cx.stores.cancel(gather);
+                fetch.retry(error, cx).and(Ok(false))?
+            }
         };
-        self.stop(cx);
+        if !is_whole {
+            return Ok(None);
+        }
         let State::Fetching { at, fetch } = std::mem::replace(&mut self.state, State::CatchingUp)
         else {
             unreachable!("the state has not changed")
         };
-        match answers {
-            Ok(answers) => return Ok(Some(reply(fetch.finish(answers, at, cx)?, at, cx))),
-            Err(error) => {
-                self.state = State::Fetching { at, fetch: fetch.retry(error, cx)?.into() }
-            }
-        }
-        Ok(None)
+        Ok(Some(reply(fetch.finish(at, cx)?, at, cx)))
     }
 
     fn enter(&mut self, state: State, cx: &mut Context) {
@@ -159,6 +160,7 @@ impl Machine for Watch {
                 self.enter(State::Reading { gather, is_retiring: true }, cx);
                 Ok(None)
             }
+            (State::Fetching { fetch, .. }, _, Event::Admitted) => fetch.ask(cx).and(Ok(None)),
             (State::Fetching { .. }, _, Event::Answer(id, answer)) => {
                 self.take_values(id, answer, cx)
             }
@@ -179,8 +181,9 @@ impl Machine for Watch {
     }
 
     fn phase(&self) -> Phase {
-        match self.state {
+        match &self.state {
             State::CatchingUp => Phase::Region,
+            State::Fetching { fetch, .. } if fetch.gather.is_none() => Phase::Admission,
             State::Quiet { .. } => Phase::Tail,
             State::Reading { .. } | State::Fetching { .. } => Phase::Stores,
         }
@@ -191,7 +194,9 @@ impl Machine for Watch {
             State::CatchingUp => {}
             State::Quiet { .. } => cx.stores.stop_awaiting_change(cx.call.id, &self.filter),
             State::Reading { gather, .. } => cx.stores.cancel(gather),
-            State::Fetching { fetch, .. } => cx.stores.cancel(&fetch.gather),
+            State::Fetching { fetch, .. } => {
+                fetch.gather.iter().for_each(|it| cx.stores.cancel(it))
+            }
         }
     }
 

@@ -4,8 +4,8 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use meridian_model::{
-    Edit, Field, Instant, Key, Name, Position, Selection, Test, Transaction, UnorderedMap,
-    WriteIntent, WriteTarget,
+    Edit, Field, Instant, Key, KeyScope, Name, Position, Selection, Test, Transaction,
+    UnorderedMap, WriteIntent, WriteTarget,
 };
 use meridian_protocol::turns::WaitQueueId;
 
@@ -92,12 +92,18 @@ impl HotFields {
         contested.min().map(|(entity, name, read)| (Field::new(&**entity, &**name), read))
     }
 
-    /// The queue of the first hot field, by name, whose pending value the transaction assumes.
-    pub(crate) fn queue_of_link(&self, transaction: &Transaction) -> Option<WaitQueueId> {
+    /// The queue of the first hot field, by name, whose pending value the transaction assumes. The chain
+    /// hands such values on to others, so they count only if their entity is `writable` by the caller.
+    pub(crate) fn queue_of_link(
+        &self,
+        transaction: &Transaction,
+        writable: &KeyScope,
+    ) -> Option<WaitQueueId> {
         let mut first = None::<&Field>;
         for condition in &transaction.conditions {
             condition.visit(&mut |field, test| {
                 if matches!(test, Test::Pending(_))
+                    && writable.admits(&field.entity)
                     && self
                         .hot
                         .get(&field.entity)

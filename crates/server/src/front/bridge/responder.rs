@@ -7,9 +7,9 @@ use std::sync::Arc;
 use meridian_api::has_effect;
 use meridian_flow::Account;
 use meridian_flow::tenant::CALL_BYTES;
-use meridian_model::Key;
 use meridian_model::api::{Call, CallResponse, Code, Error};
 use meridian_model::shedding::Stage;
+use meridian_model::{Key, KeyScope};
 use tokio::sync::oneshot;
 
 use crate::front::auth::token::VerifiedToken;
@@ -152,6 +152,11 @@ impl Responder {
     /// The holder of the token that the call came with.
     pub fn holder(&self) -> Option<Key> {
         self.token.as_ref().map(|token| token.holder().clone())
+    }
+
+    /// The entities that the call's token may write.
+    pub(crate) fn writable(&self) -> KeyScope {
+        self.token.as_ref().map(|token| token.rights().writable()).unwrap_or_default()
     }
 
     /// Never blocks, and leaves the encoding to whoever serves the connection.

@@ -53,15 +53,21 @@ impl Link {
     }
 
     /// The reply if the chain has no values to give. A caller who has announced its own is to assume the
-    /// snapshot's. If it loses, it then waits with the chain, and does not take a whole turn by itself.
+    /// snapshot's, if they are no more than a chain could give. If it loses, it then waits with the chain, and
+    /// does not take a whole turn by itself.
     fn reply_without_values(&self, position: Position, entities: Vec<(Key, EntityState)>) -> Reply {
+        let mut room = PENDING_COST;
         let stored = |(field, _): &PendingValue| {
             let (_, state) = entities.iter().find(|(key, _)| *key == field.entity)?;
-            Some((field.clone(), state.value(&field.attribute).cloned()))
+            let pending = (field.clone(), state.value(&field.attribute).cloned());
+            room = room.checked_sub(cost::pending_value(&pending))?;
+            Some(pending)
         };
-        match Vec::from_iter(self.rehearsal.announced().iter().filter_map(stored)) {
-            pending if pending.is_empty() => Reply::Read { position, entities },
-            pending => Reply::PendingRead { position, entities, pending, rehearse: false },
+        match self.rehearsal.announced().iter().map(stored).collect::<Option<Vec<_>>>() {
+            Some(pending) if !pending.is_empty() => {
+                Reply::PendingRead { position, entities, pending, rehearse: false }
+            }
+            _ => Reply::Read { position, entities },
         }
     }
 }

@@ -54,7 +54,8 @@ impl Turn {
             let end = cx.log.pauses().end_for_transaction(transaction)?;
             Some(TurnWait::Pause(cx.await_pause(end)))
         };
-        if let Some(wait_queue) = cx.log.hot_fields().queue_of_link(transaction) {
+        let writable = cx.call.permit.writable();
+        if let Some(wait_queue) = cx.log.hot_fields().queue_of_link(transaction, writable) {
             let timeout_ms = time_left.min(LONGEST_LINK_WAIT).as_millis() as u16;
             *self = Self::Claiming(TurnClaim { wait_queue, turn: TurnUse::None, timeout_ms });
             // Anybody can call a value pending, and would then be a blind writer that no pause stops.

@@ -11,7 +11,7 @@ use std::task::Waker;
 
 use meridian_model::api::{Code, Error, Reply};
 use meridian_model::query::EntityState;
-use meridian_model::{Key, Outcome, Write, codec};
+use meridian_model::{Key, Outcome, Write, codec, cost};
 
 use crate::front::bridge::memory::{MemoryBudget, ResponseCharge};
 use crate::front::wire::errors::{CallResult, overloaded};
@@ -161,9 +161,12 @@ pub(crate) fn weight(reply: &Reply) -> usize {
     let entity =
         |(key, state): &(Key, EntityState)| size_of_val(state) + key.len() + state.weight();
     match reply {
-        Reply::Read { entities, .. }
-        | Reply::PendingRead { entities, .. }
-        | Reply::Scan { entities, .. } => entities.iter().map(entity).sum(),
+        Reply::Read { entities, .. } | Reply::Scan { entities, .. } => {
+            entities.iter().map(entity).sum()
+        }
+        Reply::PendingRead { entities, pending, .. } => {
+            entities.iter().map(entity).chain(pending.iter().map(cost::pending_value)).sum()
+        }
         Reply::Search { entities, values, .. } => {
             let keys = entities.iter().map(|key| size_of_val(key) + key.len());
             keys.chain(values.iter().flatten().map(entity)).sum()
