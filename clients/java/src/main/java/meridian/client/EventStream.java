@@ -1,6 +1,7 @@
 package meridian.client;
 
 import java.io.BufferedReader;
+import java.io.FilterInputStream;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.InputStreamReader;
@@ -59,13 +60,32 @@ final class EventStream {
 
   private final BufferedReader lines;
 
-  EventStream(InputStream body) {
-    lines = new BufferedReader(new InputStreamReader(body, StandardCharsets.UTF_8));
+  /** The name of the event that is being read, and about how much of it has been. */
+  private String name;
+
+  private long bytes;
+
+  EventStream(InputStream body, long mostEntryBytes) {
+    var counted =
+        new FilterInputStream(body) {
+          @Override
+          public int read(byte[] into, int offset, int length) throws IOException {
+            if (name.isEmpty() && bytes > mostEntryBytes) {
+              throw new InvalidRequestException(
+                  "the next entry is over the watch's limit of " + mostEntryBytes + " bytes");
+            }
+            int count = in.read(into, offset, length);
+            bytes += count;
+            return count;
+          }
+        };
+    lines = new BufferedReader(new InputStreamReader(counted, StandardCharsets.UTF_8));
   }
 
   /** Gives the next whole event, and fails if the stream ends first. */
   Message next() throws IOException {
-    String name = "";
+    name = "";
+    bytes = 0;
     String data = null;
     for (String line; (line = lines.readLine()) != null; ) {
       if (line.startsWith("event: ")) {
@@ -76,6 +96,7 @@ final class EventStream {
         return new Message(name, Json.parse(data));
       } else if (line.isEmpty()) {
         name = "";
+        bytes = 0;
       }
     }
     throw new IOException("the stream ended");

@@ -64,6 +64,8 @@ public final class Watch implements Iterable<Event>, AutoCloseable {
   /** How many streams have failed since the last event. */
   private int failures;
 
+  private long mostEntryBytes = Long.MAX_VALUE;
+
   // These describe the current stream. There is none while `events` is null.
   private volatile Exchange exchange;
   private EventStream events;
@@ -86,6 +88,14 @@ public final class Watch implements Iterable<Event>, AutoCloseable {
       cursor = present;
       ready = new Event.Progress(present.position(), present);
     }
+  }
+
+  /**
+   * Bounds the watch's memory: it throws an {@link InvalidRequestException} at an entry of more
+   * than about this much JSON, before it has read the rest. Call it before taking any event.
+   */
+  public void limitEntries(long bytes) {
+    mostEntryBytes = bytes;
   }
 
   /** The events that have not been taken yet. It has no end but {@link #close}. */
@@ -211,7 +221,7 @@ public final class Watch implements Iterable<Event>, AutoCloseable {
     }
     int status = exchange.send(target(REFUSALS.multipliedBy(patience)), opener.headers(), null);
     if (status == 200) {
-      events = new EventStream(exchange.body());
+      events = new EventStream(exchange.body(), mostEntryBytes);
       isAtFirstPage = !isInMidSnapshot();
       return true;
     }
