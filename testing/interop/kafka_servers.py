@@ -122,15 +122,32 @@ class Kafka:
     def __init__(
         self, folder: Path, stack: ExitStack, workers: int, options: tuple[str, ...] = QUICK_START
     ) -> None:
-        self.folder, self.address, controller = folder, own_address(), own_address()
-        settings = folder / "broker.properties"
+        self.folder, self.address, self.controller = folder, own_address(), own_address()
+        self.broker = stack.enter_context(
+            self.new_broker(
+                1,
+                "process.roles=broker,controller",
+                f"listeners=PLAINTEXT://{self.address},CONTROLLER://{self.controller}",
+                options=options,
+            )
+        )
+        # A worker gives up if it has found no broker within a minute.
+        eventually("the broker listens", self.is_listening)
+        self.workers = [
+            stack.enter_context(Worker(self.address, folder / f"worker-{it}.log", options))
+            for it in range(workers)
+        ]
+        self.call("GET", "/connectors")
+
+    def new_broker(self, id: int, *own: str, options: tuple[str, ...] = QUICK_START) -> Process:
+        """Formats a broker with these settings of its own, and does not start it."""
+        settings = self.folder / f"broker-{id}.properties"
         lines = [
-            "node.id=1",
-            "process.roles=broker,controller",
-            f"listeners=PLAINTEXT://{self.address},CONTROLLER://{controller}",
+            f"node.id={id}",
+            *own,
             "controller.listener.names=CONTROLLER",
-            f"controller.quorum.voters=1@{controller}",
-            f"log.dirs={folder}/broker",
+            f"controller.quorum.voters=1@{self.controller}",
+            f"log.dirs={self.folder}/broker-{id}",
             "auto.create.topics.enable=false",
             "broker.session.timeout.ms=3000",
             "broker.heartbeat.interval.ms=500",
@@ -144,15 +161,12 @@ class Kafka:
         ]
         settings.write_text("\n".join(lines))
         output(*java("kafka.tools.StorageTool"), "format", "-t", "meridian", "-c", settings)
-        command = [*java("kafka.Kafka", options), settings]
-        self.broker = stack.enter_context(Process(command, folder / "broker.log"))
-        # A worker gives up if it has found no broker within a minute.
-        eventually("the broker listens", self.is_listening)
-        self.workers = [
-            stack.enter_context(Worker(self.address, folder / f"worker-{it}.log", options))
-            for it in range(workers)
-        ]
-        self.call("GET", "/connectors")
+        return Process([*java("kafka.Kafka", options), settings], settings.with_suffix(".log"))
+
+    def create(self, topic: str, partitions: int, *settings: str) -> None:
+        command = [*java("org.apache.kafka.tools.TopicCommand"), "--bootstrap-server", self.address]
+        command += "--create", "--topic", topic, "--partitions", str(partitions)
+        output(*command, *(word for it in settings for word in ("--config", it)))
 
     def is_listening(self) -> bool:
         assert self.broker.child.poll() is None, self.broker.log.read_text()

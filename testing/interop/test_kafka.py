@@ -95,6 +95,7 @@ def test_a_wrong_setting_is_refused_by_name(kafka: Kafka, node: Cluster) -> None
         ("meridian.prefix", "p" * 513),
         ("meridian.shares", 0),
         ("meridian.start", "earliest"),
+        ("meridian.start", "now"),
         ("meridian.ca", node.dir / "missing.pem"),
         ("meridian.ca", node.file),
         ("topic", "two words"),
@@ -109,11 +110,12 @@ def test_a_wrong_setting_is_refused_by_name(kafka: Kafka, node: Cluster) -> None
         assert answer.status_code == 400 and name in answer.text, (name, answer.text)
 
 
-def test_it_starts_from_now_and_fails_if_its_shares_are_changed(
+def test_it_starts_from_a_position_and_fails_if_its_shares_are_changed(
     kafka: Kafka, node: Cluster
 ) -> None:
-    settings, client = {"meridian.gateways": node.url(), "meridian.start": "now"}, node.client()
-    client.write(update("before").set(n=1))
+    client = node.client()
+    position = client.write_if([], [update("before").set(n=1)]).position
+    settings = {"meridian.gateways": node.url(), "meridian.start": position}
     start(kafka, "now", settings)
     stop(kafka, "now")
     client.write(update("while stopped").set(label=b"\xff", name='"é"\n'))
@@ -141,10 +143,23 @@ def test_it_fails_rather_than_move_entities_to_other_partitions(
     kafka.call("DELETE", "/connectors/moved")
 
 
+def test_it_fails_at_a_topic_that_it_cannot_use(kafka: Kafka, node: Cluster) -> None:
+    settings = {"meridian.gateways": node.url(), "meridian.records": "state"}
+    kafka.create("narrow", 2)
+    kafka.create("compacted", 3, "cleanup.policy=compact")
+    kafka.configure("narrow", settings)
+    kafka.configure("compacted", settings | {"meridian.on.gap": "snapshot"})
+    assert "only 2 of the 3 partitions" in kafka.failure("narrow")
+    assert "no tombstone" in kafka.failure("compacted")
+    for name in "narrow", "compacted":
+        assert kafka.offsets(name) == []
+        kafka.call("DELETE", f"/connectors/{name}")
+
+
 def test_a_late_write_shows_its_mark_as_a_change_and_loses_in_a_state(
     kafka: Kafka, node: Cluster, stack: ExitStack
 ) -> None:
-    """The parcel takes more than a page, so a state of it is joined from parts."""
+    """The parcel takes more than a page, so a state of it is read whole."""
     client, label = node.client(), "x" * 900_000
     client.write(update("emptied").set(note=None).as_of(7))
     client.write(update("parcel").set(status="delivered", note=None).as_of(200))
@@ -283,8 +298,9 @@ def test_a_gap_fails_or_is_announced_and_a_restore_always_fails(
 def test_the_lag_grows_while_meridian_is_down_and_then_falls(kafka: Kafka, node: Cluster) -> None:
     start(kafka, "lag", {"meridian.gateways": node.url()})
     with kafka.workers[0].lag("lag") as lag:
+        eventually("the lag is low", lambda: any(it < 5 for it in lag.readings()[-1:]))
         node.kill()
-        eventually("the lag grows", lambda: max(lag.readings(), default=0) > 5)
+        eventually("the lag grows", lambda: lag.readings()[-1] > 5)
         node.start()
         eventually("the lag falls, though nothing is written", lambda: lag.readings()[-1] < 5)
     kafka.call("DELETE", "/connectors/lag")

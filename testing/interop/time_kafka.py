@@ -57,9 +57,10 @@ def follow_load(kafka: Kafka, node: Cluster, records: str, seconds: str) -> None
     command += "--dir", kafka.folder, "--duration", seconds, "--start-at", round(begins)
     command += "--scale", "0.1", "--data-scale", "0.001", "--check-share", "0.01"
     settings = {"meridian.gateways": node.url(), "meridian.shares": SHARES}
-    settings |= {"meridian.records": records, "meridian.start": "now", "tasks.max": 1}
+    settings |= {"meridian.records": records, "tasks.max": 1}
     with Process(command, kafka.folder / "bench.log") as bench:
         bench.until_logged("connecting")
+        settings["meridian.start"] = node.client().read("-", latest=True).position
         for name in "late", "live":
             kafka.configure(name, settings)
             eventually("it has started", partial(kafka.has_passed, name, 0, SHARES))

@@ -5,8 +5,7 @@ import java.util.List;
 import org.apache.kafka.connect.source.SourceRecord;
 
 /**
- * The records of one event of a share's watch, which go into one Kafka transaction. There may be
- * none.
+ * Records of one event of a share's watch, which go into one Kafka transaction. There may be none.
  *
  * @param completeAt the share's {@link Offset#completeAt} once they have been sent
  */

@@ -2,8 +2,11 @@ package meridian.connect;
 
 import java.time.Duration;
 import java.time.Instant;
+import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
+import org.apache.kafka.common.metrics.Measurable;
+import org.apache.kafka.common.metrics.PluginMetrics;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -18,6 +21,7 @@ final class Lag {
   private static final Duration WORTH_A_WARNING = Duration.ofMinutes(1);
 
   private final Map<Integer, Instant> completeAtByShare = new ConcurrentHashMap<>();
+  private final Map<Integer, Instant> polledByShare = new ConcurrentHashMap<>();
 
   static double secondsSince(Instant time) {
     return Math.max(0, Duration.between(time, Instant.now()).toMillis()) / 1_000.0;
@@ -26,6 +30,28 @@ final class Lag {
   /** Notes that Kafka has all of a share's writes from before this time. */
   void advance(int share, Instant completeAt) {
     completeAtByShare.put(share, completeAt);
+  }
+
+  /** Notes that Connect has been given a batch, which counts once it is committed. */
+  void polled(Batch batch) {
+    polledByShare.put(batch.share(), batch.completeAt());
+  }
+
+  void committed() {
+    completeAtByShare.putAll(polledByShare);
+  }
+
+  /** Returns false while an earlier task of the same number has yet to give up the metric. */
+  boolean tryToPublish(PluginMetrics metrics) {
+    String meaning = "Kafka has all of this task's writes that are older than this.";
+    try {
+      metrics.addMetric(
+          metrics.metricName("lag-seconds", meaning, new LinkedHashMap<>()),
+          (Measurable) (config, now) -> seconds());
+      return true;
+    } catch (IllegalArgumentException e) {
+      return false;
+    }
   }
 
   /** Any thread may ask. */
@@ -43,10 +69,10 @@ final class Lag {
       long seconds = Math.round(seconds());
       if (seconds >= WORTH_A_WARNING.toSeconds()) {
         LOG.warn(
-            "A task for {} is {} s behind Meridian. It is in a snapshot, is catching up, can reach no gateway or broker, or waits because the topic has fewer partitions than {} says.",
+            "A task for {} is {} s behind Meridian. It is in a snapshot, is catching up, can reach no gateway or broker, or waits for that topic or {}.progress to be created.",
             topic,
             seconds,
-            Settings.PARTITIONS);
+            topic);
       }
     }
   }

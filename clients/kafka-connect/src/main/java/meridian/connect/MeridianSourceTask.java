@@ -1,21 +1,19 @@
 package meridian.connect;
 
 import java.time.Duration;
-import java.time.Instant;
 import java.util.ArrayList;
-import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.locks.ReentrantLock;
 import meridian.client.Meridian;
-import org.apache.kafka.common.metrics.Measurable;
-import org.apache.kafka.common.metrics.PluginMetrics;
 import org.apache.kafka.connect.errors.ConnectException;
 import org.apache.kafka.connect.source.SourceRecord;
 import org.apache.kafka.connect.source.SourceTask;
 
 /**
- * Follows some of the shares, each on a thread of its own. A poll gives only whole events, so a
+ * Follows some of the shares, each on a thread of its own. A poll gives only whole batches, so a
  * Kafka transaction never ends inside one. If any share fails, the task fails.
  */
 public final class MeridianSourceTask extends SourceTask {
@@ -42,7 +40,6 @@ public final class MeridianSourceTask extends SourceTask {
   private final Lag lag = new Lag();
   private final List<Thread> threads = new ArrayList<>();
   private Meridian client;
-  private List<Batch> lastPolled = List.of();
   private long pollDueNanos = System.nanoTime();
 
   @Override
@@ -52,25 +49,47 @@ public final class MeridianSourceTask extends SourceTask {
 
   @Override
   public void start(Map<String, String> properties) {
+    Validation.require(properties);
     var settings = new Settings(properties);
     Map<Integer, Offset> saved = Offset.readAll(context.offsetStorageReader(), settings);
     client = settings.newClient();
     int first = Integer.parseInt(properties.get(INDEX));
     int tasks = Integer.parseInt(properties.get(COUNT));
+    String name = "meridian-" + settings.topic() + "-";
+    var isKafkaFit = new CountDownLatch(1);
+    var reading = new ReentrantLock(true);
     for (int share = first; share < settings.shares(); share += tasks) {
-      Offset start = saved.getOrDefault(share, new Offset(settings.start(), Instant.now()));
+      boolean hasSent = saved.containsKey(share);
+      Offset start = hasSent ? saved.get(share) : Offset.at(settings.start());
       var output = new ShareOutput(share, settings, start, batches);
-      var follower = new ShareFollower(share, settings, client, output, saved.containsKey(share));
+      var follower = new ShareFollower(share, settings, client, output, reading, hasSent);
       lag.advance(share, start.completeAt());
       startThread(
-          "meridian-" + settings.topic() + "-" + share, () -> follower.follow(start.cursor()));
+          name + share,
+          () -> {
+            isKafkaFit.await();
+            follower.follow();
+          });
     }
-    startThread("meridian-" + settings.topic() + "-lag", () -> lag.warnWhileLong(settings.topic()));
-    PluginMetrics metrics = context.pluginMetrics();
-    String meaning = "Kafka has all of this task's writes that are older than this.";
-    metrics.addMetric(
-        metrics.metricName("lag-seconds", meaning, new LinkedHashMap<>()),
-        (Measurable) (config, now) -> lag.seconds());
+    startThread(
+        name + "kafka",
+        () -> KafkaCheck.repeat(context.offsetStorageReader(), settings, isKafkaFit::countDown));
+    startThread(
+        name + "lag",
+        () -> {
+          publishLag();
+          lag.warnWhileLong(settings.topic());
+        });
+  }
+
+  /**
+   * Connect does not wait long for an earlier task to end, so that may still have the metric. The
+   * lock keeps it from being added after a stop, when nothing would remove it.
+   */
+  private synchronized void publishLag() throws InterruptedException {
+    while (!Thread.currentThread().isInterrupted() && !lag.tryToPublish(context.pluginMetrics())) {
+      wait(POLL_WAIT.toMillis());
+    }
   }
 
   private void startThread(String name, Job job) {
@@ -92,16 +111,21 @@ public final class MeridianSourceTask extends SourceTask {
 
   @Override
   public List<SourceRecord> poll() throws InterruptedException {
-    // Connect polls again only once it has sent all that the last poll gave.
-    lastPolled.forEach(batch -> lag.advance(batch.share(), batch.completeAt()));
     TimeUnit.NANOSECONDS.sleep(pollDueNanos - System.nanoTime());
-    lastPolled = batches.takeAll(POLL_WAIT);
+    List<Batch> polled = batches.takeAll(POLL_WAIT);
+    polled.forEach(lag::polled);
     pollDueNanos = System.nanoTime() + POLL_INTERVAL.toNanos();
-    return lastPolled.stream().flatMap(batch -> batch.records().stream()).toList();
+    return polled.stream().flatMap(batch -> batch.records().stream()).toList();
+  }
+
+  /** Connect calls this between polls, once it has committed all that they gave. */
+  @Override
+  public void commit() {
+    lag.committed();
   }
 
   @Override
-  public void stop() {
+  public synchronized void stop() {
     threads.forEach(Thread::interrupt);
     if (client != null) {
       client.close();

@@ -15,6 +15,7 @@ import org.apache.kafka.common.config.ConfigDef.Importance;
 import org.apache.kafka.common.config.ConfigDef.Range;
 import org.apache.kafka.common.config.ConfigDef.Type;
 import org.apache.kafka.common.config.ConfigDef.ValidString;
+import org.apache.kafka.common.config.ConfigException;
 
 /** A connector's settings. The token's type is a password, so Kafka never prints it. */
 final class Settings extends AbstractConfig {
@@ -26,8 +27,12 @@ final class Settings extends AbstractConfig {
   static final String START = "meridian.start";
   static final String RECORDS = "meridian.records";
   static final String ON_GAP = "meridian.on.gap";
+  static final String BROKERS_FIXED = "meridian.brokers.fixed";
   static final String TOPIC = "topic";
   static final String PARTITIONS = "topic.partitions";
+
+  /** Connect's own setting, without which it creates no topic. */
+  static final String CREATED_PARTITIONS = "topic.creation.default.partitions";
 
   /** Each share takes a connection and a thread. */
   static final int MOST_SHARES = 256;
@@ -76,9 +81,8 @@ final class Settings extends AbstractConfig {
               START,
               Type.STRING,
               "snapshot",
-              ValidString.in("snapshot", "now"),
               Importance.MEDIUM,
-              "Whether a new connector first copies the entities that exist, or only later writes.")
+              "A new connector first copies the entities that exist. Given a position of the log instead, it copies only the writes after that.")
           .define(
               RECORDS,
               Type.STRING,
@@ -95,6 +99,12 @@ final class Settings extends AbstractConfig {
               Importance.MEDIUM,
               "What a task does if Meridian no longer has what comes next: it fails, or it sends a"
                   + " gap record and a new snapshot.")
+          .define(
+              BROKERS_FIXED,
+              Type.BOOLEAN,
+              false,
+              Importance.LOW,
+              "Whether the brokers are known to have the fix of KAFKA-20734. Otherwise those of Kafka 4.3 and 4.4 are refused, since they do not tell their patch release.")
           .define(
               PARTITIONS,
               Type.INT,
@@ -123,6 +133,11 @@ final class Settings extends AbstractConfig {
     return getInt(SHARES);
   }
 
+  /** As it was given. Kafka trims a setting, but a key may begin or end with white space. */
+  String prefix() {
+    return (String) originals().getOrDefault(PREFIX, "");
+  }
+
   Filter filter(int share) {
     return sendsState() ? entitiesOf(share).withValues() : filterOfChanges(share);
   }
@@ -132,11 +147,23 @@ final class Settings extends AbstractConfig {
   }
 
   private Filter entitiesOf(int share) {
-    return Filter.prefix(getString(PREFIX)).share(share, shares());
+    return Filter.prefix(prefix()).share(share, shares());
   }
 
+  /**
+   * Where a share starts if it has no offset. That cannot be "now": Connect saves nothing before a
+   * share's first commit, so each restart until then would choose a later start, and skip writes.
+   *
+   * @throws ConfigException if the setting is neither "snapshot" nor a position
+   */
   Cursor start() {
-    return getString(START).equals("now") ? Cursor.now() : Cursor.snapshot();
+    String start = getString(START);
+    if (start.equals("snapshot")) {
+      return Cursor.snapshot();
+    } else if (start.matches("[0-9]{1,18}")) {
+      return Cursor.after(Long.parseLong(start));
+    }
+    throw new ConfigException(START, start, "give \"snapshot\", or the position to start after");
   }
 
   boolean sendsState() {
@@ -147,12 +174,26 @@ final class Settings extends AbstractConfig {
     return getString(ON_GAP).equals("snapshot");
   }
 
+  /** What would go wrong if the topic were compacted, if anything. */
+  Optional<String> harmOfCompaction() {
+    if (!sendsState()) {
+      return Optional.of(
+          "compacting changes would lose attributes; set " + RECORDS + " to \"state\"");
+    } else if (sendsSnapshotAfterGap()) {
+      return Optional.of(
+          "an entity that is removed or erased in a gap gets no tombstone, so a compacted topic would keep it for ever; set "
+              + ON_GAP
+              + " to \"fail\"");
+    }
+    return Optional.empty();
+  }
+
   /** The settings that give a saved offset its meaning, and so can never change. */
   String fixedPart() {
     return String.join(
         ", ",
         List.of(TOPIC, PARTITIONS, PREFIX, SHARES, RECORDS).stream()
-            .map(it -> it + "=" + get(it))
+            .map(it -> it + "=" + (it.equals(PREFIX) ? prefix() : get(it)))
             .toList());
   }
 
@@ -166,9 +207,8 @@ final class Settings extends AbstractConfig {
     return builder.build();
   }
 
-  /** Asks for the log's present position, with a read that needs no more rights than the watch. */
-  long presentPosition(Meridian client) {
-    String key = getString(PREFIX).isEmpty() ? "-" : getString(PREFIX);
-    return client.read(At.recent(), List.of(key), "-").position();
+  /** Asks for a position of the log, with a read that needs no more rights than the watch. */
+  long position(Meridian client, At at) {
+    return client.read(at, List.of(prefix().isEmpty() ? "-" : prefix()), "-").position();
   }
 }

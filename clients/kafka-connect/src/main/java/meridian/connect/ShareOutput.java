@@ -4,10 +4,8 @@ import java.nio.charset.StandardCharsets;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
-import java.util.Collection;
 import java.util.List;
 import java.util.Map;
-import java.util.function.Function;
 import meridian.client.Entity;
 import meridian.client.Event;
 import meridian.client.Write;
@@ -23,6 +21,20 @@ final class ShareOutput {
   /** The seed with which Kafka's producers hash a key to choose its partition. */
   private static final int KAFKA_SEED = 0x9747b28c;
 
+  /** An entry's records are handed over whenever they have this many characters. */
+  private static final int BATCH_CHARACTERS = 1 << 20;
+
+  /**
+   * A snapshot has no time of its own, and the writes that follow it may be a little older than its
+   * arrival. It is dated this much earlier, so that they can keep their own times.
+   */
+  private static final Duration SNAPSHOT_AGE = Duration.ofMinutes(1);
+
+  /** Works something out from a write, and may wait to do so. */
+  interface OfWrite<T> {
+    T of(Write write) throws InterruptedException;
+  }
+
   /** A record that has yet to be given its offset. Kafka chooses a null partition or timestamp. */
   private record Draft(String topic, Integer partition, String key, String value, Long timestamp) {}
 
@@ -35,7 +47,7 @@ final class ShareOutput {
 
   private Offset offset;
 
-  /** The first event is always reported, since that fixes where a start from now is. */
+  /** The first event is always reported, so that even an idle share has an offset. */
   private long progressDueNanos = System.nanoTime();
 
   ShareOutput(int share, Settings settings, Offset start, Handoff<Batch> batches) {
@@ -48,40 +60,64 @@ final class ShareOutput {
     this.offset = start;
   }
 
+  /** How far the share has been handed over. */
+  Offset offset() {
+    return offset;
+  }
+
   /** Sends what each of an entry's writes asked for. */
-  void sendChanges(Event.Entry entry) throws InterruptedException {
-    sendWrites(entry, write -> payloads.change(entry, write));
+  void sendChanges(Event.Entry entry, Instant completeAt) throws InterruptedException {
+    sendWrites(entry, completeAt, write -> payloads.change(entry, write));
   }
 
   /** Sends the state in which an entry left each entity that it wrote. */
-  void sendStates(Event.Entry entry, Function<Write, Entity> stateAfter)
+  void sendStates(Event.Entry entry, Instant completeAt, OfWrite<Entity> stateAfter)
       throws InterruptedException {
-    sendWrites(entry, write -> payloads.state(entry, write, stateAfter.apply(write)));
+    sendWrites(entry, completeAt, write -> payloads.state(entry, write, stateAfter.of(write)));
   }
 
-  private void sendWrites(Event.Entry entry, Function<Write, String> payload)
+  /** Sends the writes that have not been sent yet, and holds only a batch of them at a time. */
+  private void sendWrites(Event.Entry entry, Instant completeAt, OfWrite<String> payload)
       throws InterruptedException {
-    Long timestamp = entry.time().map(Instant::toEpochMilli).orElse(null);
+    // Kafka refuses a time in the future, which entries keep after a node's clock has leapt.
+    Instant now = Instant.now();
+    long timestamp = timestampFor(entry.time().filter(now::isAfter).orElse(now));
     var drafts = new ArrayList<Draft>();
-    for (Write write : entry.writes()) {
-      drafts.add(forEntity(write.key(), payload.apply(write), timestamp));
+    long characters = 0;
+    for (int index = offset.writesSent(); index < entry.writes().size(); index++) {
+      if (characters >= BATCH_CHARACTERS) {
+        handOver(drafts, offset.within(entry, index, timestamp));
+        drafts.clear();
+        characters = 0;
+      }
+      Write write = entry.writes().get(index);
+      String value = payload.of(write);
+      drafts.add(forEntity(write.key(), value, timestamp));
+      characters += value == null ? 0 : value.length();
     }
-    send(entry, entry.time().orElse(Instant.EPOCH), drafts);
+    finish(entry, completeAt, timestamp, drafts);
   }
 
-  /**
-   * Sends the entities of a snapshot through this page, after a gap record for each partition if
-   * need be.
-   */
-  void sendSnapshot(Event.SnapshotPage page, Collection<Entity> entities, boolean followsGap)
+  /** A share's timestamps never fall, so a consumer that goes by them keeps the last state. */
+  private long timestampFor(Instant time) {
+    return Math.max(offset.timestamp(), time.toEpochMilli());
+  }
+
+  /** Sends these entities for a page, after a gap record for each partition if need be. */
+  void sendSnapshot(
+      Event.SnapshotPage page, Instant completeAt, List<Entity> entities, boolean followsGap)
       throws InterruptedException {
+    long timestamp =
+        page.first() || offset.timestamp() == 0
+            ? timestampFor(Instant.now().minus(SNAPSHOT_AGE))
+            : offset.timestamp();
     var drafts = new ArrayList<Draft>();
     if (followsGap) {
       // A compacted topic needs a key, and this one is reserved, so no entity has it.
       String key = "_meridian/gap/" + share;
       for (int partition = 0; partition < settings.partitions(); partition++) {
         drafts.add(
-            new Draft(settings.topic(), partition, key, payloads.gap(page.position()), null));
+            new Draft(settings.topic(), partition, key, payloads.gap(page.position()), timestamp));
       }
     }
     for (Entity entity : entities) {
@@ -89,17 +125,17 @@ final class ShareOutput {
           settings.sendsState()
               ? payloads.snapshotState(page.position(), entity)
               : payloads.snapshotChange(page.position(), entity);
-      drafts.add(forEntity(entity.key(), value, null));
+      drafts.add(forEntity(entity.key(), value, timestamp));
     }
-    send(page, Instant.EPOCH, drafts);
+    finish(page, completeAt, timestamp, drafts);
   }
 
   /** Notes that no write came before this event, which the log had not passed at the given time. */
   void sendProgress(Event.Progress progress, Instant completeAt) throws InterruptedException {
-    send(progress, completeAt, new ArrayList<>());
+    finish(progress, completeAt, offset.timestamp(), new ArrayList<>());
   }
 
-  private Draft forEntity(String key, String value, Long timestamp) {
+  private Draft forEntity(String key, String value, long timestamp) {
     return new Draft(
         settings.topic(), partitionOf(key, settings.partitions()), key, value, timestamp);
   }
@@ -113,31 +149,39 @@ final class ShareOutput {
     return (MurmurHash2.hash32(bytes, bytes.length, KAFKA_SEED) & Integer.MAX_VALUE) % count;
   }
 
-  private void send(Event event, Instant completeAt, List<Draft> drafts)
+  /** Sends the last of an event's records. */
+  private void finish(Event event, Instant completeAt, long timestamp, List<Draft> drafts)
       throws InterruptedException {
-    Offset before = offset;
-    offset = offset.advancedTo(event.cursor(), completeAt);
+    Offset next = offset.after(event, completeAt, timestamp);
     boolean isInSnapshot = event instanceof Event.SnapshotPage page && page.more();
     if (!isInSnapshot && System.nanoTime() - progressDueNanos >= 0) {
       progressDueNanos = System.nanoTime() + PROGRESS_INTERVAL.toNanos();
-      String value = payloads.progress(event.position(), Lag.secondsSince(offset.completeAt()));
+      String value = payloads.progress(event.position(), Lag.secondsSince(next.completeAt()));
       drafts.add(new Draft(settings.progressTopic(), null, Integer.toString(share), value, null));
     }
+    handOver(drafts, next);
+  }
 
-    // Only the last record moves the offset past the event. A worker on which transactions have
-    // been turned off may then repeat part of an event, but cannot skip the rest of it.
+  /**
+   * Only the last record moves the offset. A worker on which transactions have been turned off may
+   * then repeat part of a batch, but cannot skip the rest of it.
+   */
+  private void handOver(List<Draft> drafts, Offset next) throws InterruptedException {
+    Map<String, Object> before = offset.toMap(fixedSettings);
+    offset = next;
     var records = new ArrayList<SourceRecord>(drafts.size());
     for (Draft draft : drafts) {
       boolean isLast = records.size() == drafts.size() - 1;
       records.add(
           new SourceRecord(
               sourcePartition,
-              (isLast ? offset : before).toMap(fixedSettings),
+              isLast ? next.toMap(fixedSettings) : before,
               draft.topic(),
               draft.partition(),
               Schema.STRING_SCHEMA,
               draft.key(),
-              Schema.OPTIONAL_STRING_SCHEMA,
+              // Some converters make a tombstone only of a null that has no schema.
+              draft.value() == null ? null : Schema.OPTIONAL_STRING_SCHEMA,
               draft.value(),
               draft.timestamp()));
     }

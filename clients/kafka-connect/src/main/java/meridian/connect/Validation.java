@@ -8,24 +8,39 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.Map;
+import java.util.Set;
 import java.util.regex.Pattern;
+import java.util.stream.Collectors;
+import meridian.client.At;
+import meridian.client.Cursor;
 import meridian.client.ForbiddenException;
 import meridian.client.InvalidRequestException;
 import meridian.client.Meridian;
 import meridian.client.MeridianException;
 import meridian.client.UnauthenticatedException;
 import org.apache.kafka.common.config.Config;
+import org.apache.kafka.common.config.ConfigException;
 import org.apache.kafka.common.config.ConfigValue;
+import org.apache.kafka.connect.errors.ConnectException;
 
 /** Finds what is wrong with a connector's settings, before Connect accepts them. */
 final class Validation {
   private static final String EXACTLY_ONCE = "exactly.once.support";
   private static final String TOLERANCE = "errors.tolerance";
-  private static final String CREATED_PARTITIONS = "topic.creation.default.partitions";
+  private static final String TRANSFORMS = "transforms";
   private static final String CREATED_CLEANUP = "topic.creation.default.cleanup.policy";
 
   /** Kafka's rule for a topic's name, with room left for ".progress". */
   private static final Pattern TOPIC_NAME = Pattern.compile("(?!\\.{1,2}$)[a-zA-Z0-9._-]{1,240}");
+
+  /**
+   * The transforms that leave every record as it is, but for its headers. Connect saves no offset
+   * for a record that a transform drops, and one that wraps values would lose tombstones.
+   */
+  private static final Set<String> HARMLESS_TRANSFORMS =
+      Set.of(
+          "org.apache.kafka.connect.transforms.InsertHeader",
+          "org.apache.kafka.connect.transforms.DropHeaders");
 
   private static final int LONGEST_KEY_BYTES = 512;
   private static final Duration GATEWAY_TIMEOUT = Duration.ofSeconds(10);
@@ -41,16 +56,36 @@ final class Validation {
   /** Gives every setting with its errors. No gateway is asked while any other error remains. */
   static Config of(Map<String, String> properties) {
     var validation = new Validation(properties);
-    validation.checkNames();
+    validation.checkSettings();
     if (validation.isClean()) {
-      var settings = new Settings(properties);
-      validation.checkSource(settings);
-      validation.checkDestination(settings);
-      if (validation.isClean()) {
-        validation.askGateway(settings);
-      }
+      validation.askGateway(new Settings(properties));
     }
     return new Config(new ArrayList<>(validation.values.values()));
+  }
+
+  /**
+   * Throws what {@link #of} would find without a gateway. Connect does not validate a connector
+   * again when its plugin is upgraded.
+   */
+  static void require(Map<String, String> properties) {
+    var validation = new Validation(properties);
+    validation.checkSettings();
+    if (!validation.isClean()) {
+      throw new ConnectException(
+          validation.values.values().stream()
+              .flatMap(value -> value.errorMessages().stream())
+              .collect(Collectors.joining("; ")));
+    }
+  }
+
+  private void checkSettings() {
+    checkNames();
+    if (isClean()) {
+      var settings = new Settings(properties);
+      checkSource(settings);
+      checkDestination(settings);
+      checkTransforms();
+    }
   }
 
   private boolean isClean() {
@@ -83,8 +118,7 @@ final class Validation {
   private void checkSource(Settings settings) {
     refuseIf(settings.getList(Settings.GATEWAYS).isEmpty(), Settings.GATEWAYS, "name at least one");
     refuseIf(
-        settings.getString(Settings.PREFIX).getBytes(StandardCharsets.UTF_8).length
-            > LONGEST_KEY_BYTES,
+        settings.prefix().getBytes(StandardCharsets.UTF_8).length > LONGEST_KEY_BYTES,
         Settings.PREFIX,
         "no key is longer than " + LONGEST_KEY_BYTES + " bytes");
     String authorities = settings.getString(Settings.CA);
@@ -112,24 +146,48 @@ final class Validation {
         given(TOLERANCE).equalsIgnoreCase("all"),
         TOLERANCE,
         "\"all\" would drop the records that Kafka refuses, and tell no consumer");
-    refuseIf(
-        given(CREATED_CLEANUP).contains("compact") && !settings.sendsState(),
-        CREATED_CLEANUP,
-        "compacting changes would lose attributes; set " + Settings.RECORDS + " to \"state\"");
-    String created = given(CREATED_PARTITIONS);
+    if (given(CREATED_CLEANUP).contains("compact")) {
+      settings.harmOfCompaction().ifPresent(harm -> refuse(CREATED_CLEANUP, harm));
+    }
+    String created = given(Settings.CREATED_PARTITIONS);
     refuseIf(
         !created.isEmpty() && !created.equals(Integer.toString(settings.partitions())),
         Settings.PARTITIONS,
-        "it must be the same as " + CREATED_PARTITIONS);
+        "it must be the same as " + Settings.CREATED_PARTITIONS);
+  }
+
+  private void checkTransforms() {
+    for (String alias : given(TRANSFORMS).split(",")) {
+      refuseIf(
+          !alias.isBlank()
+              && !HARMLESS_TRANSFORMS.contains(given(TRANSFORMS + "." + alias.strip() + ".type")),
+          TRANSFORMS,
+          "%s could make records repeat or lose tombstones, so do its work in the consumers; a transform must be one of %s"
+              .formatted(alias.strip(), HARMLESS_TRANSFORMS));
+    }
   }
 
   private void askGateway(Settings settings) {
     try (Meridian client = settings.newClient()) {
-      settings.presentPosition(client.withTimeout(GATEWAY_TIMEOUT));
+      checkStart(settings, client.withTimeout(GATEWAY_TIMEOUT));
     } catch (UnauthenticatedException | ForbiddenException e) {
       refuse(Settings.TOKEN, e.getMessage());
     } catch (MeridianException e) {
       refuse(Settings.GATEWAYS, e.getMessage());
+    }
+  }
+
+  private void checkStart(Settings settings, Meridian client) {
+    long present = settings.position(client, At.recent());
+    try {
+      if (settings.start() instanceof Cursor.After start && start.position() > present) {
+        settings.position(client, At.least(start.position()));
+      }
+    } catch (ConfigException | MeridianException e) {
+      refuse(
+          Settings.START,
+          "%s. To start from now, give %d, which is the present position"
+              .formatted(e.getMessage(), present));
     }
   }
 }

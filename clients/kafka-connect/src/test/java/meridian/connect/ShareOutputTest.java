@@ -18,6 +18,7 @@ import meridian.client.Event;
 import meridian.client.Value;
 import meridian.client.Write;
 import org.apache.kafka.clients.producer.internals.BuiltInPartitioner;
+import org.apache.kafka.connect.json.JsonConverter;
 import org.apache.kafka.connect.source.SourceRecord;
 import org.junit.jupiter.api.Test;
 
@@ -29,13 +30,14 @@ class ShareOutputTest {
           new Settings(
               Map.of(
                   Settings.GATEWAYS, "unused", Settings.TOPIC, "crates", Settings.PARTITIONS, "4")),
-          new Offset(Cursor.after(7), Instant.EPOCH),
+          Offset.at(Cursor.after(7)),
           batches);
 
   private List<SourceRecord> recordsOf(Write... writes) throws InterruptedException {
     var time = Optional.of(Instant.parse("2027-01-05T14:30:00Z"));
     var id = Optional.of(new Event.Id("depot", -1));
-    output.sendChanges(new Event.Entry(8, time, "east", id, List.of(writes), Cursor.after(8)));
+    output.sendChanges(
+        new Event.Entry(8, time, "east", id, List.of(writes), Cursor.after(8)), time.get());
     return batches.takeAll(Duration.ZERO).get(0).records();
   }
 
@@ -76,22 +78,14 @@ class ShareOutputTest {
         new Event.Entry(
             9, Optional.empty(), "east", Optional.empty(), List.of(erasure), Cursor.after(9));
     var before = new Entity("a", Map.of("kg", Value.of(1.0)), Map.of());
-    output.sendStates(entry, before::after);
+    output.sendStates(entry, Instant.EPOCH, before::after);
     SourceRecord state = batches.takeAll(Duration.ZERO).get(0).records().get(0);
     assertEquals("a", state.key());
     assertNull(state.value());
-  }
-
-  @Test
-  void theLagIsTheAgeOfTheLastEntry() throws InterruptedException {
-    Instant anHourAgo = Instant.now().minusSeconds(3_600);
-    output.sendChanges(
-        new Event.Entry(
-            8, Optional.of(anHourAgo), "east", Optional.empty(), List.of(), Cursor.after(8)));
-    var lag = new Lag();
-    lag.advance(0, Instant.now());
-    lag.advance(3, batches.takeAll(Duration.ZERO).get(0).completeAt());
-    assertTrue(lag.seconds() >= 3_600 && lag.seconds() < 7_200);
+    try (var json = new JsonConverter()) {
+      json.configure(Map.of(), false);
+      assertNull(json.fromConnectData("crates", state.valueSchema(), state.value()));
+    }
   }
 
   @Test
