@@ -17,13 +17,13 @@ The first three were tried as prototypes before this was built.
 ## Decisions inside it
 
 - **Only an event's last record moves the offset past it.** If every record did, a worker whose transactions had been turned off could skip the rest of an entry. A task cannot tell that they are off.
-  The price is that a transform which drops that last record can cause repeats after a restart. Repeats were preferred to a loss.
+  The price is that a transform which drops that last record can cause repeats after a restart. Repeats were preferred to a loss, and [such transforms are now refused](bugs/kafka-repeats-after-a-transform.md).
 - **Lag needs a sample of the log's position.** An entry has a time, but `progress` has none, and its arrival proves nothing: it may have waited in a socket, or come from a watch that is far behind.
   So an idle share reads the present position, and counts as complete at that moment once its watch has passed it. That costs one small read a second for each idle share.
 - **A gap goes to every partition,** so a task must be told how many there are. It then chooses partitions itself, by Kafka's hash.
   The count was at first needed only for gaps, and could be changed. But a user would give it on the day of a gap, and one that was too small then moved entities to other partitions, and left their old partitions untold.
   It is now always needed, and saved with the offsets. A count that is too large makes the producer wait, since a task cannot ask Kafka for the true one.
-  `producer.override.max.block.ms` turns that wait into a clear failure, but it also limits a commit's wait for brokers, so the guide does not set it. The lag's warning names this cause instead. It has its own thread, since a task that waits for Kafka is not polled.
+  `producer.override.max.block.ms` turns that wait into a clear failure, but it also limits a commit's wait for brokers, so the guide does not set it. The lag's warning names this cause instead. It has its own thread, since a task that waits for Kafka is not polled. (A task [can ask now](kafka-start-and-checks.md), and fails.)
 - **States come from the watch's `values`.** The connector used to read entities and apply later writes itself, on a second thread for each share. With `as_of` that cannot be right, since a read does not show the marks of removed attributes.
   The gateway refuses an entry whose entities together pass 16 MiB, which would stop a task for good. So the task then takes that one entry from a watch with `marks`, and reads its entities one by one.
 

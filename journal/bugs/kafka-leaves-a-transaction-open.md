@@ -35,6 +35,17 @@ The test keeps its deployment, its faults and its assertions. Three brokers on 4
 
 A task also polls at most ten times a second, where one with a trickle of writes used to commit about once in 20 ms.
 
-## What is left
+## Refusing those brokers
 
-Raise `kafka.version` once a release has the fix, and name that release in the guide.
+A task now [asks every broker](../kafka-start-and-checks.md) for the newest `metadata.version` that it supports, before its first record and every ten seconds. That is 29 in Kafka 4.2.2, 30 in 4.3.2 and 33 in 4.4.0. The task fails at 30 to 33, so no connector starts on such a cluster, and a running one stops.
+Kafka's protocol does not tell a patch release, so a fixed 4.4 is refused too, unless `meridian.brokers.fixed` is set. `test_kafka_brokers.py` shows all three, with a second broker that gives the answer of 4.3.
+
+## What is left, and why a refusal cannot end it
+
+A broker may be upgraded between a check and a commit. Checking before every commit would shorten that time, but not end it: the markers are written after the commit has been answered, by whichever broker is then the coordinator.
+In the run that first showed the fault, a restarted broker finished a transaction that its predecessor had prepared. If that restart is the upgrade, every check came before the faulty broker existed, and the connector takes no part in what follows.
+
+So transactions from about ten seconds around such an upgrade are still at risk, and any that was waiting for Kafka. `test_a_transaction_that_is_under_way_is_not_committed` is expected to fail: it shows a commit after the faulty broker has been noticed, and not the loss itself, which needs the real release.
+Connect 4.1 cannot choose which broker it asks, so it may notice one faulty broker among many later.
+
+Raise `kafka.version` once a release has the fix, and name that release in the guide. If 4.5 lacks the fix, raise `LAST_FAULTY_LEVEL`.
