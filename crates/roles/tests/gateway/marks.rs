@@ -114,8 +114,8 @@ fn a_time_is_refused_only_if_it_is_far_ahead_of_both_the_log_and_the_regions_hub
 }
 
 #[test]
-fn a_time_that_is_far_ahead_fails_no_other_write_of_its_run() {
-    for times in [&[99, 1, 99, 2][..], &[1, 99], &[99, 99]] {
+fn no_write_of_a_run_passes_one_whose_time_is_far_ahead() {
+    for times in [&[99, 1, 99, 2][..], &[1, 99], &[99, 99], &[1, 2, 99, 3]] {
         let mut gateway = open(cluster(1, 1, 1), minute(1), minute(1));
         gateway.call(Call::Writes {
             writes: times.iter().copied().map(scan_at).collect(),
@@ -131,10 +131,11 @@ fn a_time_that_is_far_ahead_fails_no_other_write_of_its_run() {
             gateway.hear(to, Message::Appended(acks.collect(), point(7)));
         }
         let Reply::Writes(results) = gateway.result().unwrap().unwrap().reply else { panic!() };
-        assert!(
-            results.iter().map(Result::is_ok).eq(times.iter().map(|it| *it < 99)),
-            "{results:?}"
-        );
+        let first_ahead = times.iter().position(|it| *it == 99).unwrap();
+        let codes =
+            results.iter().map(|it| it.as_ref().err().map(|it| (it.code, it.in_every_send)));
+        let failed = |nth| (nth >= first_ahead).then_some((Code::Invalid, false));
+        assert!(codes.eq((0..times.len()).map(failed)), "{results:?}");
     }
 }
 

@@ -160,9 +160,9 @@ async fn a_time_becomes_a_mark_and_a_bad_as_of_has_no_effect() {
         assert_eq!(post(&cluster, "transact", json!({"writes": [write]})).await.0, 400, "{write}");
     }
     assert_eq!(read(&cluster, "s").await, json!({}));
-    let writes = [future, past].map(|time| with(json!({"as_of": null, "as_of_time": time})));
+    let writes = [past, future, past].map(|time| with(json!({"as_of": null, "as_of_time": time})));
     let results = post(&cluster, "writes", json!({"writes": writes})).await.1["results"].take();
-    assert_eq!(results[0]["error"]["code"], "invalid");
+    assert_eq!([1, 2].map(|nth| results[nth]["error"]["code"].clone()), ["invalid"; 2]);
     assert_eq!(read(&cluster, "s").await["status"]["as_of"], 1_000_000);
 }
 

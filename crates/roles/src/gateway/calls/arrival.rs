@@ -126,7 +126,7 @@ fn validate(
         }
         call.validate_each_write(cluster.attributes())?;
     }
-    // A write that is invalid fails by itself, but no write of a run may pass one that is refused.
+    // A run goes as far as its first invalid write, and is refused whole if any write is.
     let mut faults =
         call.marks().filter_map(|as_of| marks::require_loggable(now, as_of, region).err());
     if let Some(error) =

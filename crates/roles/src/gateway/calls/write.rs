@@ -18,8 +18,8 @@ use crate::gateway::stores::ShardParts;
 pub(super) struct Write {
     /// Empty once they have been submitted.
     writes: SmallVec<[PlainWrite; 1]>,
-    /// The writes of a run that fail for their `as_of`, each with its place in the run.
-    invalid: Vec<(usize, Error)>,
+    /// For the last writes of a run, from the first that fails for its `as_of`.
+    invalid: Vec<Error>,
     ack: Ack,
     stripe: Stripe,
     work: ChangeWork,
@@ -45,16 +45,19 @@ impl Write {
         region: &HomeRegion,
     ) -> Self {
         let cluster = region.cluster();
-        let (stripe, mut invalid, mut count) =
-            (cluster.stripe_of(&writes[0].entity), Vec::new(), 0);
+        let (stripe, mut invalid) = (cluster.stripe_of(&writes[0].entity), Vec::new());
         writes.retain(|PlainWrite { changes, .. }| {
-            count += 1;
-            let Some(as_of) = changes.as_of() else { return true };
-            // The log keeps only the mark, and not whether that was given as a time.
-            *changes = std::mem::take(changes).with_precedence(Precedence::Yields(as_of.mark));
-            let Err(error) = marks::require_loggable(now, as_of, region) else { return true };
-            invalid.push((count - 1, error));
-            false
+            // A resend may find that `as_of` valid, and its write would then run after this one.
+            if !invalid.is_empty() {
+                invalid.push(Error::invalid(
+                    "an earlier write to this entity has an invalid `as_of`, and none may pass it",
+                ));
+            } else if let Some(as_of) = changes.as_of() {
+                // The log keeps only the mark, and not whether that was given as a time.
+                *changes = std::mem::take(changes).with_precedence(Precedence::Yields(as_of.mark));
+                invalid.extend(marks::require_loggable(now, as_of, region).err());
+            }
+            invalid.is_empty()
         });
         let work = ChangeWork::of_writes(&writes, ack, cluster.attributes());
         Self { writes, invalid, ack, stripe, work, has_paused: false, state: State::CatchingUp }
@@ -91,9 +94,7 @@ impl Write {
 
     /// `results` are those of the writes that were submitted.
     fn reply_to_run(&mut self, mut results: Vec<WriteResult>) -> Reply {
-        for (place, error) in self.invalid.drain(..) {
-            results.insert(place.min(results.len()), Err(error));
-        }
+        results.extend(self.invalid.drain(..).map(Err));
         Reply::Writes(results)
     }
 
