@@ -66,7 +66,8 @@ type call struct {
 	first, settledBelow uint64
 	// givenName is set if the caller chose its ids, so that another process may have sent it.
 	givenName string
-	// anchor is the bookmark of the answer that it goes on from, and then that of its own.
+	// anchor is the bookmark of the answer that it goes on from, and then that of its own. A plain write has
+	// none, since it would cover regional acks, which may be lost.
 	anchor string
 	// route and region are the only ones that it may go to, once they are set.
 	route  *route
@@ -147,8 +148,6 @@ func (c *call) reopenRegional() {
 	if !c.isRegional() {
 		return
 	}
-	// The anchor covers the ack, and is invalid if that was lost.
-	c.anchor = ""
 	wasAnswered, earlier := c.isAnswered, c.forgettings
 	if c.forgettings = c.client.bookmarks.forgettings.Load(); !wasAnswered && c.forgettings == earlier {
 		return

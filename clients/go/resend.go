@@ -222,7 +222,9 @@ func (d *delivery) send(ctx context.Context) {
 	}
 	if it.Bookmark != "" && d.take(got) {
 		d.client.bookmarks.absorb(it.Bookmark, bookmark)
-		d.anchor = it.Bookmark
+		if !d.isPlainWrite() {
+			d.anchor = it.Bookmark
+		}
 	} else if mayHaveRun {
 		for _, part := range d.open() {
 			part.mayHaveRun = true

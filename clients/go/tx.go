@@ -9,13 +9,13 @@ import (
 )
 
 // Tx is one run of a transaction's function. It reads from one snapshot, with its own writes laid over
-// that. Goroutines may share it until the function returns; after that it does nothing. A wrong argument to
-// any method fails the run with [ErrInvalid], even if the function passes over the error.
+// that. Goroutines may share it until the function returns; after that it does nothing. A wrong argument or
+// a failed read fails the run, even if the function passes over the error.
 type Tx struct {
 	mutex    sync.Mutex
 	attempt  *attempt
 	hasEnded atomic.Bool
-	// failure fails the whole run, which must not commit after a wrong argument or without one of its writes.
+	// failure fails the whole run, which must not commit without one of its reads or writes.
 	failure error
 }
 
@@ -53,7 +53,13 @@ func (a *attempt) query(path string, body object, reply any) error {
 	if a.anchor == "" {
 		at = firstCall
 	}
-	return a.client.queryAt(a.ctx, at, path, body, &a.anchor, reply)
+	anchor := &a.anchor
+	// A later read hands back the client's unmerged writes. If those were lost with their region, an anchor
+	// that had them would keep the commit from ever being settled.
+	if kept := a.anchor; a.snapshot != nil {
+		anchor = &kept
+	}
+	return a.client.queryAt(a.ctx, at, path, body, anchor, reply)
 }
 
 // step first checks the arguments, which are given as they would be sent.
@@ -66,10 +72,10 @@ func (tx *Tx) step(arguments any, do func(*attempt) error) error {
 	if tx.failure == nil {
 		_, tx.failure = encode(arguments)
 	}
-	if tx.failure != nil {
-		return tx.failure
+	if tx.failure == nil {
+		tx.failure = do(tx.attempt)
 	}
-	return do(tx.attempt)
+	return tx.failure
 }
 
 // Get reads one attribute. It gives nil if that is absent.
@@ -129,10 +135,7 @@ func (a *attempt) entity(key string, names []string) (Values, error) {
 // cannot be applied, the run fails with that error.
 func (tx *Tx) Write(updates ...Update) {
 	for _, update := range updates {
-		_ = tx.step(update.writes(), func(a *attempt) error {
-			tx.failure = a.write(update)
-			return nil
-		})
+		_ = tx.step(update.writes(), func(a *attempt) error { return a.write(update) })
 	}
 }
 

@@ -15,7 +15,6 @@ Every call of an attempt checks its arguments, and raises `TypeError`. The run r
 The same kind, found by reading:
 
 - Python's `attempt.get(key, None)` gave `None` for any entity. `copy("n", source="bn")` copied from the entity `b`, and `set({None: 1})` wrote an attribute named `null`. All three now raise.
-- Python took `other_regions="host:port"` letter by letter. One string is now one region.
 - Java's `require(null)`, and a wrong argument to `get`, `read` or `search`, threw, but a function that caught that still committed. Go's reads and searches did the same, and its zero `Condition` reached the gateway. Both now fail the run.
 - Rust's types admit no such argument.
 

@@ -37,7 +37,7 @@ def test_a_client_grows_patient_before_it_has_tried_every_slow_gateway(
     scene: Scene, own: str
 ) -> None:
     def slowly(call: Call) -> bytes:
-        time.sleep(1.5)
+        time.sleep(2)
         return call.forward()
 
     gateways, scripts = region(scene, 12, slowly)

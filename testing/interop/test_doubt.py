@@ -3,11 +3,13 @@
 import base64
 import json
 import os
+import re
 import ssl
 import subprocess
 from collections.abc import Iterator
 from contextlib import ExitStack
 from dataclasses import dataclass, field
+from functools import partial
 from itertools import count
 from pathlib import Path
 from typing import Any
@@ -309,6 +311,37 @@ def test_regional_acks_are_sent_again_once_the_bookmark_has_been_forgotten(
     assert any(next(calls) == ("unknown", (2, 3)) for _ in range(20))
     client.do("forget")
     assert next(calls) == ("unknown", (1, 2, 3))
+
+
+@pytest.mark.parametrize("command", OVER_HTTP, indirect=True)
+@pytest.mark.parametrize("kind", ["transact", "writes"])
+def test_a_request_is_settled_once_a_bookmark_of_lost_writes_has_been_forgotten(
+    command: list, node: Cluster, stack: ExitStack, own: str, kind: str
+) -> None:
+    """An answer that did not wait for the client's regional writes has them in its bookmark."""
+
+    def lost(answer: bytes) -> bytes:
+        return re.sub(rb'(?<="bookmark":)( ?"[^"]{4})[^"]{4}', rb"\1lost", answer)
+
+    def read(call: Call) -> bytes:
+        return lost(call.forward()) if call.stage == "later" else call.forward()
+
+    def doubt(call: Call) -> bytes | None:
+        is_many = call.kind == "writes"
+        return lost(call.with_errors(call.forward(), {"code": "unknown"})) if is_many else None
+
+    script = Script(doubt, then=end_call)
+    proxy = stack.enter_context(
+        FaultyGateway(node.url(), read=read, transact=script, writes=script)
+    )
+    client = start_driver(command, stack, proxy.address)
+    steps = ["get", own, "first"], ["get", own, "later"], ["set", own, "n", 1]
+    many = partial(client.do, "write_many", writes=[{"entity": own, "set": {"n": 1}}])
+    assert failure(many if kind == "writes" else partial(client.transact, *steps)) == "unknown"
+    assert "lost" in client.do("bookmark")
+    script.then = forward
+    client.do("forget")
+    assert client.do("settle") and client.get(own) == 1
 
 
 @pytest.mark.parametrize("command", OVER_HTTP, indirect=True)

@@ -17,7 +17,7 @@ from typing import Any
 import pytest
 from meridian import RequestId, update
 
-from faulty_gateway import DIRECT, Call, CutShort, FaultyGateway, Meddle
+from faulty_gateway import DIRECT, ERRORS, Call, CutShort, FaultyGateway, Meddle
 from harness import BINARY, PATIENCE, Cluster, Port, eventually, settled
 from java_build import java_command
 from tools import go
@@ -553,6 +553,15 @@ def test_a_transaction_that_fails_writes_nothing(scene: Scene, own: str) -> None
         assert failure(partial(client.transact, *steps)) == "declined"
     assert scene.history(own) == {written: 1}
     client.transact(["require_at_most", own, "n", 1], add)
+
+
+@pytest.mark.parametrize("error", ["overloaded", "invalid"])
+def test_a_function_that_passes_over_a_failed_read_commits_nothing(
+    scene: Scene, own: str, error: str
+) -> None:
+    client = scene.client(scene.faulty(read=lambda call: call.error(error, retry_after_ms=200_000)))
+    told = failure(lambda: client.transact(["try_get", own, "n"], ["set", own, "n", 1]))
+    assert (told, scene.history(own)) == (ERRORS[error][1], {})
 
 
 @pytest.mark.parametrize("step", [["increment"], ["get"], ["expect", 5]], ids=lambda it: it[0])

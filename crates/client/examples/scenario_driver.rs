@@ -262,6 +262,7 @@ async fn steps(client: Client, attempt: &mut Attempt, steps: Json) -> Result<Vec
                 seen.push(found);
             }
             "search" => seen.push(json!(attempt.search(key, operand(&step[2])).await?.join(" "))),
+            "try_get" => drop(attempt.get(key, name).await),
             "meanwhile" => {
                 client.write_if([], [update(key).set(name, operand(&step[3]))]).await?;
             }

@@ -70,7 +70,8 @@ pub struct Transacted<T> {
 /// One run of a transaction's closure.
 ///
 /// Its reads are all from one snapshot, and are checked for conflicts when it commits. Its writes
-/// are buffered until then. Each read, condition and write sees the writes before it.
+/// are buffered until then. Each read, condition and write sees the writes before it. A read that
+/// fails also fails the run, even if the closure passes over the error.
 #[derive(Debug)]
 pub struct Attempt {
     client: Client,
@@ -88,6 +89,8 @@ pub struct Attempt {
     is_rehearsal: bool,
     may_search: bool,
     assumed: PendingValues,
+    /// A closure that passes over a failed read would commit what rests on no read at all.
+    failure: Option<api::Error>,
 }
 
 #[derive(Debug)]
@@ -191,12 +194,13 @@ impl Client {
         let (mut attempts, mut was_rejected) = (0, false);
         let mut rehearsal = Rehearsal::Offered;
         loop {
-            attempts += 1;
+            (attempts, attempt.failure) = (attempts + 1, None);
             // A rejection may have brought the turn, and then there is nobody to wait for.
             let may_wait = !std::mem::take(&mut was_rejected) && attempts <= PIPELINED_RUNS;
             attempt.pipelined = (is_pipelined && may_wait).then(|| rehearsal.clone());
             let is_exhausted = |deadline| attempts >= self.attempts || Instant::now() >= deadline;
             let mut result = match IN_TRANSACTION.scope((), body.run(&mut attempt)).await {
+                Ok(_) if let Some(failure) = attempt.failure.take() => Err(failure.into()),
                 Ok(value) => attempt.take_pending().await.map(|()| value),
                 Err(error) => Err(error),
             };
@@ -346,6 +350,7 @@ impl Attempt {
             is_rehearsal: false,
             may_search: true,
             assumed: PendingValues::default(),
+            failure: None,
         }
     }
 
@@ -475,11 +480,16 @@ impl Attempt {
     }
 
     /// Makes a read or a search, and marks it as this transaction's.
-    async fn query(&self, call: Call) -> Result<Reply, Error> {
+    async fn query(&mut self, call: Call) -> Result<Reply, Error> {
         let stage = if self.snapshot.is_some() { Stage::Later } else { Stage::First };
         let client = self.client();
         let answer = client.send(&mut client.prepare(call).in_transaction(stage)).await;
-        Ok(answer.map_err(Error::Failed)?.reply)
+        Ok(answer.map_err(|error| self.fail(error))?.reply)
+    }
+
+    fn fail(&mut self, error: api::Error) -> Error {
+        self.failure.get_or_insert_with(|| error.clone());
+        error.into()
     }
 
     /// Reads whatever is wanted and not yet known. The first read chooses the snapshot.

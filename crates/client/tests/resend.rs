@@ -619,3 +619,22 @@ async fn a_snapshots_page_that_is_refused_for_time_is_given_longer() {
         () = cluster.until(|state| state.calls.iter().any(|(_, it)| it.timeout > brief)) => {}
     }
 }
+
+#[tokio::test]
+async fn a_commit_is_resent_without_a_bookmark_that_the_client_has_forgotten() {
+    let (cluster, client) = start().await;
+    let lost = meridian_model::Bookmark::at(cluster.file.id(), Position(1 << 60));
+    let impatient = client.with_timeout(Duration::from_secs(3));
+    let ended = impatient.transact(async |attempt| {
+        attempt.get("e", "n").await?;
+        client.join_bookmark(&lost)?;
+        cluster.set(0..9, GatewayBehaviour::Slow);
+        attempt.write(update("e").set("n", 1));
+        Ok(())
+    });
+    let Err(Error::Unknown { prepared, .. }) = ended.await else { panic!("it was answered") };
+    cluster.set(0..9, GatewayBehaviour::Healthy);
+    client.forget_bookmark();
+    client.send(&mut prepared.with_timeout(LONG)).await.unwrap();
+    assert_eq!(cluster.log().await.len(), 1);
+}

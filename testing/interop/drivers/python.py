@@ -5,6 +5,7 @@ import os
 import sys
 import time
 from concurrent.futures import ThreadPoolExecutor
+from contextlib import suppress
 from datetime import datetime
 from typing import Any
 
@@ -46,6 +47,9 @@ def run_steps(client: Client, attempt: Attempt, steps: list[list[Any]]) -> list[
                 attempt.write(update(key).set({name: (seen[-1] or 0) + 1}))
             case "expect", _, _, value if value != seen[-1]:
                 raise Aborted
+            case "try_get", key, name:
+                with suppress(meridian.Error):
+                    attempt.get(key, name)
             case "overtake", key, name, value if value not in seen:
                 client.write(update(key).set({name: value}))
             case "search", name, value:

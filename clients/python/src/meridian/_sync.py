@@ -100,7 +100,7 @@ class Client(Core[Connections]):
         After a conflict it is run again on fresh values, so it should have no other side effects.
         If it raises, nothing is written. Raises `Contended` if it runs out of attempts or of time,
         and `TypeError` if `body` returns an awaitable, a future or an iterator, whose work may not
-        be done. A wrong argument to the attempt fails the call, even if `body` catches the error.
+        be done. A wrong argument or a failed read fails the run, even if `body` catches the error.
 
         A run that only reads, or that raises, is checked too: it is run again if it has missed a
         write that was acked before this call. With `recent` it is not, and so waits for no other
@@ -336,7 +336,7 @@ class Attempt(BaseAttempt):
         # Listing them may wait for another thread's read.
         keys, names = self._selection(entities, attributes)
         with self._lock:
-            return self._client._run(self._read(keys, names))
+            return self._client._run(self._or_fail_run(self._read(keys, names)))
 
     def search(self, where: Where | None = None, text: str = "") -> list[str]:
         """The keys of all the entities that have one value of one attribute, in order.
@@ -345,4 +345,4 @@ class Attempt(BaseAttempt):
         conflict if another transaction adds an entity to the result, or takes one out.
         """
         with self._lock:
-            return self._client._run(self._search(self._question(where, text)))
+            return self._client._run(self._or_fail_run(self._search(self._question(where, text))))

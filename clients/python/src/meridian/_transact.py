@@ -117,7 +117,7 @@ def _fails_the_run(
             return method(attempt, *args, **named)
         except Exception as error:
             with attempt._lock:
-                attempt._wrong_argument = attempt._wrong_argument or error
+                attempt._failure = attempt._failure or error
             raise
 
     return checked
@@ -246,7 +246,8 @@ class BaseAttempt:
         self._writes: list[Json] = []
         self._pending: deque[Condition | Update] = deque()
         """What has yet to join those two, since that may take a read."""
-        self._wrong_argument: Exception | None = None
+        self._failure: Exception | None = None
+        """The first wrong argument or failed read."""
 
     def _time_left(self) -> float:
         return self._deadline - time.monotonic()
@@ -260,8 +261,19 @@ class BaseAttempt:
             prepared._stage = "later" if self._anchor else "first"
         result = yield from prepared._deliver(self._time_left())
         assert prepared._answer is not None
-        self._anchor = prepared._answer["bookmark"]
+        # A later read hands back unmerged writes of the client. If their region were then lost,
+        # an anchor that had them would keep the commit from ever being settled.
+        if self._snapshot is None or prepared._call == "transact":
+            self._anchor = prepared._answer["bookmark"]
         return result
+
+    def _or_fail_run(self, steps: Steps[T]) -> Steps[T]:
+        """A function that passes over a failed read would commit what rests on no read at all."""
+        try:
+            return (yield from steps)
+        except Error as error:
+            self._failure = self._failure or error
+            raise
 
     def _read(self, keys: list[str], names: list[str] | None) -> Steps[Snapshot]:
         self._require_unended()
@@ -435,10 +447,10 @@ class BaseAttempt:
     def _finish(self, value: T) -> Steps[Transacted[T] | None]:
         """Commits the run that returned `value`. `None` if there is to be another."""
         _require_finished(value)
-        if wrong_argument := self._wrong_argument:
-            if (yield from self._recover(wrong_argument)):
+        if failure := self._failure:
+            if (yield from self._recover(failure)):
                 return None
-            raise wrong_argument
+            raise failure
         try:
             yield from self._take_pending()
         except Error as error:

@@ -24,7 +24,7 @@ impl Attempt {
         if !self.may_search {
             let why =
                 "a pipelined transaction cannot search, since the index has no pending values";
-            return Err(api::Error::invalid(why).into());
+            return Err(self.fail(api::Error::invalid(why)));
         }
         let wanted = SearchRead::new(attribute.into(), value.into(), Position::ZERO, Vec::new());
         self.take_pending().await?;
@@ -58,7 +58,7 @@ impl Attempt {
             (self.snapshot, page) = (Some(position), next_page);
             if hits.len() > most {
                 let why = format!("a transaction's search may have at most {most} hits");
-                return Err(api::Error::invalid(why).into());
+                return Err(self.fail(api::Error::invalid(why)));
             } else if page.is_none() {
                 hits.sort_unstable();
                 return Ok(SearchRead { position, hits, ..wanted.clone() });

@@ -357,6 +357,8 @@ func (d *driver) runSteps(ctx context.Context, tx *meridian.Tx, steps [][5]any) 
 				return nil, errAborted
 			}
 			seen = append(seen, encode(found))
+		case "try_get":
+			_, _ = tx.Get(key, name)
 		case "search":
 			hits, err := tx.Search(key, decode(step[2]))
 			if err != nil {

@@ -154,8 +154,6 @@ final class Call<R> {
     if (!isRegional()) {
       return;
     }
-    // The anchor covers the ack, and is invalid if that was lost.
-    anchor.bookmark = "";
     boolean wasAnswered = isAnswered;
     if (!wasAnswered && forgettings == forgettingsNow) {
       return;

@@ -307,7 +307,10 @@ final class Delivery {
       } else {
         call.take(answer);
       }
-      call.anchor.bookmark = bookmark;
+      // That of a plain write would cover regional acks, which may be lost.
+      if (!call.isPlainWrite()) {
+        call.anchor.bookmark = bookmark;
+      }
     } catch (JsonObject.Malformed e) {
       lastObstacle = "an answer could not be read: " + e.getMessage();
     }

@@ -207,7 +207,11 @@ final class ReadSet {
   }
 
   private <R> R query(String path, Map<String, Object> body, Function<JsonObject, R> decoder) {
-    var call = new Call<>(path, body, decoder, anchor);
+    // A later read hands back the client's unmerged writes. If those were lost with their region,
+    // an anchor that had them would keep the commit from ever being settled.
+    Anchor sent = position == null ? anchor : new Anchor();
+    sent.bookmark = anchor.bookmark;
+    var call = new Call<>(path, body, decoder, sent);
     call.stage = anchor.bookmark.isEmpty() ? Level.Stage.FIRST : Level.Stage.LATER;
     try {
       return session.query(call, deadline);

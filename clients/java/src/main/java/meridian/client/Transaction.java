@@ -14,7 +14,7 @@ import java.util.function.Supplier;
 /**
  * One run of a transaction's function. It reads from one snapshot, with its own writes laid over
  * that. Threads may share it until the function returns; after that, every method throws {@link
- * IllegalStateException}. After a wrong argument, such as null, the run commits nothing, even if
+ * IllegalStateException}. After a wrong argument or a failed read, the run commits nothing, even if
  * the function catches the exception.
  */
 public final class Transaction {
@@ -24,7 +24,7 @@ public final class Transaction {
   private final Lock lock = new ReentrantLock();
   private boolean hasEnded;
 
-  /** Fails the whole run, which must not commit after a wrong argument or a failed write. */
+  /** Fails the whole run, which must not commit without one of its reads or writes. */
   private RuntimeException failure;
 
   Transaction(ReadSet reads, WriteSet writes, boolean isPipelined) {
@@ -45,10 +45,10 @@ public final class Transaction {
 
   /** Reads several entities in one call. With no attributes named, it reads them whole. */
   public Snapshot read(Collection<String> keys, String... attributes) {
-    List<String> wanted = orFailRun(() -> names(keys));
-    List<String> names = orFailRun(() -> names(Arrays.asList(attributes)));
     return step(
         () -> {
+          List<String> wanted = names(keys);
+          List<String> names = names(Arrays.asList(attributes));
           reads.fetch(wanted, names);
           var entities = new LinkedHashMap<String, Entity>();
           wanted.forEach(key -> entities.put(key, writes.entity(key, names)));
@@ -66,13 +66,15 @@ public final class Transaction {
    *     transaction
    */
   public List<String> search(String attribute, Object value) {
-    if (isPipelined) {
-      throw new InvalidRequestException(
-          "a pipelined transaction cannot search, since the index has no pending values");
-    }
-    orFailRun(() -> names(Collections.singleton(attribute)));
-    Value wanted = orFailRun(() -> Value.of(value));
-    return step(() -> writes.search(attribute, wanted));
+    return step(
+        () -> {
+          if (isPipelined) {
+            throw new InvalidRequestException(
+                "a pipelined transaction cannot search, since the index has no pending values");
+          }
+          Json.requireUnicode(attribute);
+          return writes.search(attribute, Value.of(value));
+        });
   }
 
   /**
@@ -98,23 +100,11 @@ public final class Transaction {
   }
 
   private void buffer(Runnable action) {
-    Supplier<Void> buffered =
+    step(
         () -> {
           action.run();
           return null;
-        };
-    step(() -> orFailRun(buffered));
-  }
-
-  private <R> R orFailRun(Supplier<R> action) {
-    try {
-      return action.get();
-    } catch (RuntimeException e) {
-      lock.lock();
-      failure = Objects.requireNonNullElse(failure, e);
-      lock.unlock();
-      throw e;
-    }
+        });
   }
 
   private <R> R step(Supplier<R> action) {
@@ -126,6 +116,9 @@ public final class Transaction {
         throw failure;
       }
       return action.get();
+    } catch (RuntimeException e) {
+      failure = e;
+      throw e;
     } finally {
       lock.unlock();
     }

@@ -309,6 +309,13 @@ public final class ScenarioDriver {
         seen.add(found);
       }
       case "search" -> seen.add(Value.of(String.join(" ", tx.search(key, value(step.get(2))))));
+      case "try_get" -> {
+        try {
+          tx.get(key, name);
+        } catch (MeridianException e) {
+          // The step passes over it.
+        }
+      }
       case "meanwhile" -> db.writeIf(List.of(), List.of(set(Update.of(key), name, operand)));
       case "overtake" -> {
         if (!seen.contains(operand)) {
