@@ -131,8 +131,12 @@ pub(crate) struct Outcomes {
 
 impl Outcomes {
     /// The answer for a request whose id has been used before. `None` if the id is new.
-    pub(crate) fn lookup(&self, key: &IdempotencyKey) -> Option<Result<Outcome, DenialReason>> {
-        match self.table.lookup(key) {
+    pub(crate) fn lookup(
+        &self,
+        key: &IdempotencyKey,
+        rules: Rules,
+    ) -> Option<Result<Outcome, DenialReason>> {
+        match if rules.doubts_reuse() { self.table.judge(key) } else { self.table.lookup(key) } {
             DedupResult::New => None,
             DedupResult::Seen(first) => {
                 Some(first.result(&[&self.erasures, &self.being_dropped]).0)

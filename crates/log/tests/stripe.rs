@@ -457,6 +457,28 @@ fn a_write_that_was_turned_away_for_its_id_does_not_run_once_its_name_is_forgott
 }
 
 #[test]
+fn a_forgotten_write_is_too_old_even_if_another_has_taken_its_id() {
+    let mut leader = StripeHarness::elected();
+    let send = |leader: &mut StripeHarness, client, stamp, bytes| {
+        (leader.next.client, leader.next.sequence, leader.next.stamp) =
+            (client, 0, stamp_at(stamp));
+        leader.write(Ack::Regional, bytes);
+        (0..2).for_each(|_| leader.commit());
+        leader.fold_through(leader.log.length());
+        leader.answers()
+    };
+    send(&mut leader, 1, 5, 0);
+    let usual = mem::replace(&mut leader.log.ids_kept_for, Duration::ZERO);
+    send(&mut leader, 2, 6, 0);
+    leader.log.ids_kept_for = usual;
+    let before = leader.log.length().writes;
+    send(&mut leader, 1, 7, 8);
+    assert_eq!(send(&mut leader, 1, 5, 0), [Err(DenialReason::TooOld)]);
+    assert_eq!(send(&mut leader, 1, 7, 0), [Err(DenialReason::IdReused)]);
+    assert_eq!(leader.log.length().writes, before + 1);
+}
+
+#[test]
 fn a_burst_of_names_without_stamps_that_has_yet_to_commit_cannot_pass_a_quota() {
     let mut leader = StripeHarness::elected();
     leader.next.scope = format!("depot{}", RequestId::SCOPE);

@@ -34,6 +34,11 @@ impl Rules {
         self >= Self::FOURTH
     }
 
+    /// A request that may have been forgotten is too old, even if another has its id now.
+    pub fn doubts_reuse(self) -> bool {
+        self >= Self::FOURTH
+    }
+
     /// A decline is remembered with the entities that its values were copied from. So only an erasure
     /// of those, or of the entities that it names, drops its values.
     pub fn traces_copies(self) -> bool {

@@ -76,6 +76,30 @@ fn a_false_pending_value_declines_a_transaction_whose_read_was_overtaken_too() {
 }
 
 #[test]
+fn a_forgotten_transaction_is_too_old_even_if_another_has_taken_its_id() {
+    let cases = [(None, DenialReason::IdReused), (Some(Rules::FOURTH), DenialReason::TooOld)];
+    for (rules, denial) in cases {
+        let mut harness = StoryHarness { rules, ..before_edition_4(Rules::THIRD) };
+        let send = |harness: &mut StoryHarness, stamped, clause| {
+            let mut proposal = proposal("desk", &[clause]);
+            let Command::Transact { transaction, pre_read } = &mut proposal.command else {
+                panic!()
+            };
+            let (key, mut stamp) = (&mut proposal.idempotency_key, Stamp::default());
+            (*pre_read, stamp.extent.position) = (None, Position(stamped));
+            (key.stamp, key.fingerprint) =
+                (Some(stamp), Fingerprint::of_transaction(&key.id, transaction));
+            harness.fold(None, vec![proposal]).remove(0).result
+        };
+        assert!(send(&mut harness, 1, "set=a.x:1").is_ok());
+        harness.run(&format!("wait {}", 24 * 3600));
+        assert!(send(&mut harness, 2, "set=a.x:2").is_ok(), "the name has been forgotten");
+        assert_eq!(send(&mut harness, 1, "set=a.x:1"), Err(denial));
+        assert_eq!(send(&mut harness, 2, "set=a.x:1"), Err(DenialReason::IdReused));
+    }
+}
+
+#[test]
 fn the_logs_hash_takes_in_the_verdicts_of_folds_that_state_their_rules() {
     // The folds' records are all alike here, so only a verdict can tell two logs apart.
     let last_hash = |rules, holder: &str| {

@@ -202,12 +202,36 @@ impl<T: MemorySize> DedupTable<T> {
         self.lookup_exactly(self.before_tokens(key).as_ref().unwrap_or(key))
     }
 
-    /// The key that a request had, if it first came before the cluster was secured.
-    fn before_tokens(&self, key: &IdempotencyKey) -> Option<IdempotencyKey> {
+    /// What its caller is to be told. Another request may have taken its id since its name was forgotten,
+    /// and [`Self::lookup`] then sees only that one.
+    pub fn judge(&self, key: &IdempotencyKey) -> DedupResult<'_, T> {
+        let is_displaced = |key: &IdempotencyKey| {
+            let horizon = self.session(key).and_then(ClientSession::horizon);
+            key.stamp.is_some_and(|stamp| Some(stamp.extent) <= horizon)
+                && matches!(self.lookup_exactly(key), DedupResult::Reused)
+        };
+        match self.lookup(key) {
+            DedupResult::Reused if is_displaced(key) => DedupResult::TooOld,
+            DedupResult::New if self.without_token(key).as_ref().is_some_and(is_displaced) => {
+                DedupResult::TooOld
+            }
+            found => found,
+        }
+    }
+
+    /// The key that a request would have had before the cluster was secured, if it once was not.
+    fn without_token(&self, key: &IdempotencyKey) -> Option<IdempotencyKey> {
+        key.quota_kib?;
         let firsts = [self.accounts.keys().next(), self.horizons.0.keys().next()];
-        key.quota_kib.and(firsts.into_iter().flatten().find(|name| name.is_empty()))?;
+        firsts.into_iter().flatten().find(|name| name.is_empty())?;
         let mut old = IdempotencyKey { quota_kib: None, ..key.clone() };
         old.id.client = key.id.client.split_once(RequestId::SCOPE)?.1.into();
+        Some(old)
+    }
+
+    /// That key, if the request first came then.
+    fn before_tokens(&self, key: &IdempotencyKey) -> Option<IdempotencyKey> {
+        let old = self.without_token(key)?;
         let is_known =
             matches!(self.lookup_exactly(&old), DedupResult::Seen(_) | DedupResult::TooOld);
         (is_known && matches!(self.lookup_exactly(key), DedupResult::New)).then_some(old)

@@ -597,7 +597,7 @@ fn explain(denial: DenialReason, pending: &PendingSubmit, nth: usize) -> Error {
             )
         },
         DenialReason::IdReused => Error::invalid(
-            "this id has been used for a different request; this one had no effect, and needs a new id",
+            "this id has been used for a different request; this send had no effect, and a new request needs a new id",
         ),
         DenialReason::OverQuota { retry_after_s } => over_quota(retry_after_s),
         DenialReason::Malformed => Error::invalid("a read's position is past the end of the log"),
