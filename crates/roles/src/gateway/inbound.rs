@@ -5,6 +5,7 @@ use std::time::Duration;
 
 use meridian_flow::Resource;
 use meridian_model::{Epoch, Field, Instant, Lane, LogPoint, Peer, Stripe, codec};
+use meridian_protocol::turns::TurnSignal;
 use meridian_protocol::{
     AppendResult, CertifierProgress, CorrelationId, DenialReason, Message, RegionHealth,
     RegionMetadata, RelayHop, WriteAck,
@@ -65,7 +66,11 @@ impl Gateway {
             Message::TurnSignals(signals, end) if region.reach(end).is_some() => {
                 for (id, signal) in signals {
                     if let Some(id) = self.parts.log.expecting(id) {
-                        self.calls.deliver(now, id, Event::Signal(signal), &mut self.parts);
+                        let event = match signal {
+                            TurnSignal::Pending(values) => Event::Pending(values, end.position),
+                            signal => Event::Signal(signal),
+                        };
+                        self.calls.deliver(now, id, event, &mut self.parts);
                     }
                 }
             }

@@ -157,11 +157,13 @@ impl VerdictStage {
         self.pass(batch);
     }
 
-    /// Answers a resend if its first verdict is known, and returns whether it has.
+    /// Answers a resend if its first verdict is known and shows no value, and returns whether it has.
     pub(super) fn answer_resend(&mut self, caller: ReplyTo, key: &IdempotencyKey) -> bool {
         // After a start or a rebase the checkpoint is ahead of the head, which names the branch.
         let is_passed = |it: &Outcome| it.position() <= self.certified.layout.through;
-        let first = self.core.first_outcome(key).filter(|it| it.as_ref().is_ok_and(is_passed));
+        // An erasure may have been acked that this hub has yet to certify. Only the log can tell.
+        let may_give = |it: &Outcome| is_passed(it) && it.clone().without_values() == *it;
+        let first = self.core.first_outcome(key).filter(|it| it.as_ref().is_ok_and(may_give));
         first.is_some_and(|it| {
             self.subscribers.queue_verdict(caller.gateway, caller.correlation_id, it)
         })
@@ -207,5 +209,46 @@ impl VerdictStage {
         let state = self.core.continue_checkpoint(self.budget.checkpoint_step_bytes);
         self.checkpoint_at = state.is_none().then(|| now + CHECKPOINT_PAUSE);
         self.checkpoint = self.checkpointing.zip(state);
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use meridian_model::cluster::ClusterFile;
+    use meridian_model::{ClusterId, Conflict, Lane, Region, RequestId, codec};
+    use meridian_protocol::CorrelationId;
+    use meridian_protocol::records::{Verdict, VerdictBatch};
+
+    use super::*;
+
+    #[test]
+    fn a_resend_whose_outcome_has_a_value_is_left_to_the_log() {
+        let cluster = Cluster::new(ClusterFile::example(ClusterId(1), &["east"], 1, 1)).unwrap();
+        let (cluster, me) = (Arc::new(cluster), Peer::Hub { region: Region(0), lane: Lane(0) });
+        let position = Position(2);
+        let rejected = |value| {
+            let (entity, attribute) = ("person".into(), Some("name".into()));
+            Outcome::rejected(
+                position,
+                vec![Conflict { entity, attribute, overtaken_at: Position(1), value }],
+            )
+        };
+        let outcomes =
+            [Outcome::Committed { position }, rejected(None), rejected(Some("Ada".into()))];
+        let answered = outcomes.map(|outcome| {
+            let mut stage =
+                VerdictStage::new(cluster.clone(), me, BootId(1), RoleBudget::default());
+            stage.subscribers.renew(Instant::ZERO, 0, Default::default());
+            let key = IdempotencyKey::new(RequestId { client: "desk".into(), sequence: 1 }, 0);
+            let caller = ReplyTo { gateway: 0, correlation_id: CorrelationId(1), turn_claim: None };
+            let (origin, idempotency_key, writes) = (Region(0), key.clone(), Vec::new());
+            let verdict =
+                Verdict { position, origin, caller, idempotency_key, result: Ok(outcome), writes };
+            let layout = FoldLayout { through: position, ..FoldLayout::default() };
+            let batch = VerdictBatch { layout, verdicts: vec![verdict], ..VerdictBatch::default() };
+            stage.adopt(&FlatVerdictBatch::read(codec::encode(&batch)));
+            stage.answer_resend(caller, &key)
+        });
+        assert_eq!(answered, [true, true, false]);
     }
 }

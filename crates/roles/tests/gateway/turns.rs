@@ -235,6 +235,25 @@ fn a_pipelined_read_is_shown_pending_values_only_of_an_entity_that_it_read() {
 }
 
 #[test]
+fn a_pipelined_read_is_shown_no_values_from_a_hub_that_has_missed_the_entitys_removal() {
+    for (certified, shown) in [(4, 0), (5, 1)] {
+        let mut rig = TurnHarness::idle();
+        rig.hear(Message::Progress(progress(2, 5)));
+        let wanted = vec![(HOT.into(), Selection::only(["slot"]))];
+        rig.gateway.call(Call::read(wanted, At::AtLeast(Position(5)), Some(Rehearsal::None)));
+        let asked = rig.gateway.tick().queries.remove(0);
+        let erased = query::EntityState { removed_at: Some(Position(5)), cells: Vec::new() };
+        rig.gateway.answer(&asked, 5, found(&asked, &erased, 0));
+        rig.hear(rig.metadata());
+        let pending = TurnSignal::Pending(vec![(Field::new(HOT, "slot"), Some(7.into()))]);
+        let signals = vec![(rig.requests[0].correlation_id, pending)];
+        rig.hear(Message::TurnSignals(signals, point(certified)));
+        let reply = rig.gateway.result().unwrap().unwrap().reply;
+        assert_eq!(reply.into_read().unwrap().2.len(), shown);
+    }
+}
+
+#[test]
 fn a_pipelined_read_that_the_leader_never_answers_leaves_its_caller_time_to_commit() {
     let mut rig = TurnHarness::reading(Selection::only(["slot"]));
     assert!(matches!(rig.answer().unwrap().reply, Reply::Read { .. }));

@@ -21,7 +21,7 @@ mod write;
 
 use std::time::Duration;
 
-use meridian_model::api::{Error, Reply};
+use meridian_model::api::{Error, PendingValue, Reply};
 use meridian_model::query::KeyFilter;
 use meridian_model::{Position, Stripe};
 use meridian_protocol::CorrelationId;
@@ -49,6 +49,8 @@ pub(super) enum Event {
     Changed(Position),
     Logged(Logged),
     Signal(TurnSignal),
+    /// A chain's values, from a hub that had certified through this position.
+    Pending(Vec<PendingValue>, Position),
     /// No signal will come in time.
     WaitOver,
     /// Some pause of blind writers has ended early.

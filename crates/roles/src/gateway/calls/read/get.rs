@@ -163,14 +163,13 @@ impl Get {
             return Ok(reply.and_then(|reply| self.await_link(reply, cx)));
         };
         match (&mut held.answer, event) {
-            (
-                Ok(Reply::Read { position, entities }),
-                Event::Signal(TurnSignal::Pending(pending)),
-            ) => {
+            (Ok(Reply::Read { position, entities }), Event::Pending(pending, certified)) => {
                 let (position, entities) = (*position, std::mem::take(entities));
                 // Another field may have the same queue, and the caller no right to read it.
                 let is_hot = |key: &Key| pending.iter().all(|(field, _)| field.entity == *key);
                 let hot = entities.iter().find(|(key, _)| !pending.is_empty() && is_hot(key));
+                // A hub that has yet to hear of an erasure may still hand on the erased values.
+                let hot = hot.filter(|(_, state)| state.removed_at <= Some(certified));
                 let Some((entity, state)) = hot else {
                     return Ok(Some(link.reply_without_values(position, entities)));
                 };
