@@ -75,3 +75,13 @@ The first wrong answer is not prevented: a gateway takes the first verdict that 
 **Hubs that had split under 0.4.0** begin the chain from the same hash, since older folds hash as they did. Their stores still differ, which only `verify` shows.
 Their tables of outcomes differ too, so a resend of a split request that reaches the log now stops the cluster. Seeding the chain with a digest of that table would have stopped such clusters at `upgrade finish`,
 and missed every split whose id had been settled.
+
+## What was run
+Every cluster had three regions of three nodes, unless it says otherwise.
+
+| trial | result |
+|---|---|
+| A mistake planted in one hub | Its node was unready 0.03 s after the verdict, in 2 runs of 2, and the rest went on. In one run its region's reads showed the wrong commit at once, and no longer a second later. |
+| A cluster that had split under 0.4.0, with the odd region then rebuilt | `verify` named that region, and agreed after the rebuild. Resends had one outcome everywhere. |
+| The same on three nodes of one region, backed up and restored | `verify` named one key-value copy and one stream, and agreed on the new cluster. |
+| Three nodes of an unfinished 0.4.0, with and without TLS | This build exited at its start, and also when the others came up after it. |

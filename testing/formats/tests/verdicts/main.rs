@@ -11,7 +11,10 @@ use std::collections::BTreeSet;
 use meridian_certifier::{
     Certification, Certifier, ConflictWindow, PlacedBatch, Screen, WindowSize, WriteFilter,
 };
-use meridian_model::{BlockId, BlockNumber, Decline, FoldNumber, Origin, Outcome, Rules, erasure};
+use meridian_model::cluster::ClusterFile;
+use meridian_model::{
+    BlockId, BlockNumber, Cluster, Decline, Edition, FoldNumber, Origin, Outcome, Rules, erasure,
+};
 use meridian_protocol::flat::FlatVerdictBatch;
 use meridian_protocol::planted::{Bug, plant};
 use meridian_protocol::records::{self, BatchRun, FoldLayout, VerdictBatch};
@@ -246,4 +249,14 @@ fn each_recording_has_the_verdicts_that_matter() {
         ];
         assert!(found.is_superset(&due.into()), "{release} has only {found:?}");
     }
+}
+
+/// See `journal/bugs/unfinished-upgrade-redoes-a-decline.md`.
+#[test]
+#[should_panic(expected = "WrongType")]
+fn open_bug_a_log_that_release_0_4_0_decided_under_edition_2_gives_the_same_bytes() {
+    let mut log = Recording::open(RELEASE_0_4_0);
+    let file = ClusterFile { edition: Edition::SECOND, ..log.cluster.file().clone() };
+    log.cluster = Cluster::new(file).unwrap();
+    replay(&log).run(|_| ()).unwrap();
 }
