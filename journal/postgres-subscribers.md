@@ -28,5 +28,5 @@ It replaces `subscribers.rs` and the views' test of `pg_subscription_rel` for ta
 These are from PostgreSQL 15 and 18 on a busy machine, so they are rough. The subscriber's apply worker takes 60 to 130 µs of CPU for each row, where it took 8 to 10.
 A query of the subscriber's `entities` by key takes 5 to 8 ms, where it took 2 to 3. The publisher only evaluates the trigger's condition for each row, which was not measured.
 
-## What is left
-Between the upgrade of the binary and `upgrade finish`, a subscriber that has not yet run `version_8.sql` has neither protection. The changelog puts that step first.
+## A wrong guess
+The check was first added at `upgrade finish`, which [left a subscriber with neither protection](bugs/subscriber-unchecked-in-an-upgrade.md) until then.

@@ -45,7 +45,7 @@ It then starts a new file, recycles no earlier one, and deletes them. The design
 
 A node's report could have been recorded in the log. But a disk can be put back, and a copy can be set aside as damaged, after the report. So the nodes keep no state:
 the command asks until all say, in one round and under one configuration, that they have nothing left. Any folder that is named after a role counts, unless that role is using it.
-Only the end is recorded, for `erasure status`.
+Only the end is recorded. [Each copy has since been made to say how far it is clean](clean-copies.md).
 
 An entity that is erased again has only its last date in the ledger. Erasing it daily would have put off the purge for ever, so the command also reads the ledger's history.
 

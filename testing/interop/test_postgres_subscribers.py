@@ -131,7 +131,16 @@ def test_a_subscriber_of_version_7_stops_at_the_upgrade_until_it_has_the_check(
     it.subscribe()
     it.write("before")
     assert it.shown() == {"first", "before"}
-    it.cluster.run("upgrade", "finish")
+    for node in it.cluster.sql:
+        node.kill()
+    version_7 = (ROOT / "crates/stores/src/postgres/tables.sql").read_text().split("-- GUARDS")[1]
+    undo = f"""SET search_path = meridian; DROP TRIGGER replicated_row ON versions;
+        ALTER TABLE shards DROP COLUMN needs_version_8; DROP TABLE IF EXISTS replicated_checksums;
+        {version_7}"""
+    assert [it.source.query(undo), it.copy.query(undo)] == [(), ()]
+    assert it.shown() == {"first", "before"}
+    for node in it.cluster.sql:
+        node.start()
     eventually("it stops", lambda: write(it.cluster, "first") and it.has_stopped())
     it.write("after")
     assert it.shown() == {"first", "before"}
@@ -140,6 +149,16 @@ def test_a_subscriber_of_version_7_stops_at_the_upgrade_until_it_has_the_check(
     assert it.copy.query(f"SET search_path = meridian; {check}") == ()
     eventually("it goes on", lambda: has_reached(it.copy, it.written["after"]))
     assert it.copy.query(COUNT) == (3,)
+
+
+def test_a_subscriber_is_checked_before_an_upgrade_is_finished(
+    tmp_path: Path, stack: ExitStack
+) -> None:
+    it = Replication(tmp_path, stack, edition=2)
+    it.subscribe()
+    it.source.query("DROP TABLE meridian.versions CASCADE")
+    it.write("later")
+    assert it.shown() is None
 
 
 def test_a_node_can_take_over_a_subscribers_tables(tmp_path: Path, stack: ExitStack) -> None:

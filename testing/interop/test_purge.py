@@ -1,6 +1,7 @@
 """A purge takes an erased value out of every file, object and row, also when nodes are killed."""
 
 import json
+import os
 import random
 import re
 import secrets
@@ -51,8 +52,9 @@ class Secret:
 
     def files_in(self, folder: Path) -> set[Path]:
         found = set()
-        for path in folder.rglob("*"):
-            with suppress(FileNotFoundError, IsADirectoryError):
+        # A node may be deleting files and folders meanwhile.
+        for path in (Path(it, name) for it, _, names in os.walk(folder) for name in names):
+            with suppress(FileNotFoundError):
                 found |= {path} if self.is_in(path.read_bytes()) else set()
         return found
 
@@ -165,7 +167,6 @@ def test_a_value_is_found_everywhere_before_a_purge_and_nowhere_after(
         settled(client, lambda: client.write(update(f"crate/{random.randrange(99)}").set(n=1)))
 
     with repeating(write):
-        # The old index would be kept for five minutes if its node restarted, for later pages.
         for has_come_so_far, victims in [
             (lambda: site.has_begun("kv"), ["a", "sql"]),
             (lambda: site.has_begun("archive"), ["b"]),

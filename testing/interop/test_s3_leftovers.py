@@ -2,13 +2,19 @@
 
 # mypy: allow-untyped-defs
 
+import re
 import shutil
 from contextlib import ExitStack
 
+import httpx
+import pytest
+
 from harness import Cluster, Process, eventually
+from servers import Proxy
 from test_backup import call
 from test_backup_faults import fill
 from test_postgres import Small
+from test_postgres_removal import remove
 from test_s3 import history
 
 
@@ -23,8 +29,10 @@ def fill_and_save(cluster, tmp_path):
     return history(cluster.client(), "shipment/1")
 
 
-def with_a_node_for_archives(s3, own, tmp_path, stack):
+def with_a_node_for_archives(s3, own, tmp_path, stack, meddle=None):
     env = s3.env | {"MERIDIAN_ARCHIVE": f"s3://{s3.BUCKET}/{own.rstrip('/')}"}
+    if meddle:
+        env["AWS_ENDPOINT"] = f"http://{stack.enter_context(Proxy(s3.url, meddle)).address}"
     cluster = Small(tmp_path / "cluster", stack, "", env)
     other = cluster.add("other", roles=["archive/0", "archive/1"])
     spare = cluster.add("spare", roles=["gateway"])
@@ -53,6 +61,27 @@ def test_a_node_deletes_its_objects_before_it_is_removed(s3, own, tmp_path):
         cluster.run("node", "remove", "other")
         assert not objects(s3, own, "other")
         assert history(cluster.client(), "shipment/1") == before
+
+
+@pytest.mark.parametrize("lasts", [False, True])
+def test_a_leaving_node_outwaits_a_failure_or_has_its_copy_named(s3, own, tmp_path, lasts):
+    def refuse_to_list_folders(request, forward):
+        if refusals and re.search("prefix=[^&]*other(/|%2F)(&|$)", request.path):
+            # Until its roles have gone, it only looks.
+            if not lasts and not httpx.get(f"{cluster.url('other')}/admin/status").json()["roles"]:
+                refusals.clear()
+            return 403, [("Content-Length", "0")], b""
+        return forward()
+
+    with ExitStack() as stack:
+        refusals = []
+        cluster, _ = with_a_node_for_archives(s3, own, tmp_path, stack, refuse_to_list_folders)
+        fill_and_save(cluster, tmp_path)
+        eventually("it has saved", lambda: objects(s3, own, "other"))
+        refusals.append(403)
+        said = remove(cluster, "other")
+        assert bool(objects(s3, own, "other")) == lasts
+        assert not lasts or re.search("cannot look for old copies in s3://.*/other", said), said
 
 
 def test_the_objects_of_a_node_that_was_removed_while_down_are_named(s3, own, tmp_path):

@@ -11,7 +11,6 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use anyhow::{Result, ensure};
-use futures_util::future::join_all;
 use meridian_model::cluster::Change;
 use meridian_model::{Cluster, Position, StoreKind};
 use meridian_protocol::status::Status;
@@ -19,11 +18,10 @@ use meridian_protocol::{LogCut, RegionHealth};
 use meridian_server::purge::{PURGE_PATH, PurgeRequest, Remains};
 use meridian_steward::Placement;
 
-use crate::http::{self, HttpEndpoint};
+use crate::remains::ask_every_node;
 use crate::{ClusterStatus, SetSummary, amend};
 
 const POLL: Duration = Duration::from_secs(1);
-const REQUEST_TIMEOUT: Duration = Duration::from_secs(30);
 /// How long a trouble may last before a purge begins, and after. A restart takes less than the second.
 const PATIENCE_AT_FIRST: Duration = Duration::from_secs(3);
 const PATIENCE: Duration = Duration::from_secs(60);
@@ -91,20 +89,23 @@ impl<'a> Purge<'a> {
     pub async fn clear_nodes(&mut self) -> Result<Cluster> {
         self.until_refilled().await?;
         let (cut, through) = (LogCut::of(self.cluster(), self.status.roles()), self.through);
-        let mut last_obstacles = Vec::new();
+        let mut obstructed_since = None;
         loop {
             let cluster = Arc::clone(self.cluster());
             let (id, version) = (cluster.id(), cluster.version());
             let request = PurgeRequest { cluster: id, version, through, cut: cut.clone() };
-            let Remains { mut passing, obstacles } = ask_every_node(&cluster, &request).await;
-            // One that is seen only once may be a folder that was just being made or renamed.
+            let Remains { mut passing, obstacles, .. } =
+                ask_every_node(&cluster, PURGE_PATH, &request).await;
+            // One that soon goes may be a folder that was just being made, or a server's passing failure.
+            obstructed_since.take_if(|_| obstacles.is_empty());
             ensure!(
-                obstacles.is_empty() || last_obstacles.is_empty(),
+                obstacles.is_empty()
+                    || obstructed_since.get_or_insert_with(Instant::now).elapsed()
+                        < PATIENCE_AT_FIRST,
                 "erased values may be left: {}. Deal with that, and run this again",
                 obstacles.join("; ")
             );
-            passing.extend(obstacles.clone());
-            last_obstacles = obstacles;
+            passing.extend(obstacles);
             if passing.is_empty() {
                 let mut is_current = false;
                 let draft = |now: &Cluster| {
@@ -182,23 +183,4 @@ impl<'a> Purge<'a> {
         self.status = ClusterStatus::take(self.cluster()).await;
         Ok(())
     }
-}
-
-/// Each phrase begins with its node's name.
-async fn ask_every_node(cluster: &Cluster, request: &PurgeRequest) -> Remains {
-    let ask = async |node: usize| {
-        let node = &cluster.nodes()[node];
-        let endpoint = HttpEndpoint::of(cluster, node);
-        (&node.name, http::post(endpoint, PURGE_PATH, request, REQUEST_TIMEOUT).await)
-    };
-    let mut all = Remains::default();
-    for (name, answer) in join_all(cluster.present_nodes().map(ask)).await {
-        let Remains { passing, obstacles } = answer.unwrap_or_else(|error| Remains {
-            passing: vec![format!("has not said what it has left ({error:#})")],
-            obstacles: Vec::new(),
-        });
-        all.passing.extend(passing.iter().map(|it| format!("{name} {it}")));
-        all.obstacles.extend(obstacles.iter().map(|it| format!("{name} {it}")));
-    }
-    all
 }

@@ -456,6 +456,7 @@ mod tests {
             refilled: false,
             continues_in_log: false,
             unread_for: None,
+            state_digest: None,
             compaction_blocked: None,
             replay_blocked: None,
         }

@@ -4,6 +4,8 @@ use std::fmt;
 
 use meridian_model::cluster::{SetStage, ShardSet};
 use meridian_model::{IndexKind, Name, Peer, Position, StoreKind};
+use meridian_protocol::status::Status;
+use meridian_steward::{LINGER, linger_of};
 use serde::Serialize;
 
 use crate::ClusterStatus;
@@ -22,6 +24,10 @@ pub struct SetSummary {
     pub entries_to_go: u64,
     /// The regions in which this stage is not over.
     pub waits_for: Vec<String>,
+    /// A search or a watch has lately had a page from it, and may want the next.
+    pub is_read: bool,
+    /// Its state is being compared with that of the set that it is to replace.
+    pub is_compared: bool,
 }
 
 impl SetSummary {
@@ -36,7 +42,16 @@ impl SetSummary {
             kinds.flat_map(|it| one.attributes.with(it) - other.attributes.with(it)).collect()
         };
         let waiting = cluster.regions().filter(|region| !set.passed.contains(region));
+        let stores = || {
+            answered()
+                .filter_map(|(_, it)| if let Status::Store(it) = it { Some(it) } else { None })
+        };
         Self {
+            is_read: stores()
+                .filter_map(|it| it.unread_for)
+                .any(|it| it < linger_of(set.kind, LINGER)),
+            is_compared: set.stage == SetStage::Building
+                && stores().any(|it| it.state_digest.is_some()),
             kind: set.kind,
             shards: set.count,
             stage: set.stage,
@@ -65,10 +80,18 @@ impl fmt::Display for SetSummary {
                 f,
                 ": {built_copies} of {copies} copies are ready, {entries_to_go} entries to go"
             )
-        } else if (*stage, *kind) == (SetStage::Retiring, StoreKind::Index) {
-            write!(f, ": kept for the later pages of searches in {}", self.waits_for.join(", "))
         } else {
-            write!(f, ": waiting for {}", self.waits_for.join(", "))
+            let why = match (stage, kind) {
+                (SetStage::Building, _) if self.is_compared => {
+                    "being compared with the old ones in"
+                }
+                (SetStage::Retiring, StoreKind::Index) if self.is_read => {
+                    "kept for the later pages of searches in"
+                }
+                (SetStage::Retiring, _) if self.is_read => "kept for watches that are behind in",
+                _ => "waiting for",
+            };
+            write!(f, ": {why} {}", self.waits_for.join(", "))
         }
     }
 }

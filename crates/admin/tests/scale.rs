@@ -161,6 +161,7 @@ fn status(cluster: &Cluster, index: usize, count: u64) -> NodeStatus {
             let (applied, activity) = (mark, StoreActivity::Following);
             Status::Store(StoreStatus {
                 unread_for: None,
+                state_digest: None,
                 compaction_blocked: None,
                 replay_blocked: None,
                 applied,

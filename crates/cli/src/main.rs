@@ -17,6 +17,7 @@ mod join;
 mod node;
 mod output;
 mod rebuild;
+mod remains;
 mod reshard;
 mod restore;
 mod retention;

@@ -6,7 +6,7 @@ use std::ops::RangeInclusive;
 use std::sync::{Arc, OnceLock};
 
 use bytes::Bytes;
-use meridian_model::{Epoch, FoldNumber, Index, Origin};
+use meridian_model::{Epoch, Index, Origin, Position};
 use serde::{Deserialize, Serialize};
 
 /// Names a tape among those of one role. Every holder of a tape has the same record at each index.
@@ -105,8 +105,8 @@ pub enum DiskChange {
         value: Bytes,
     },
     /// Begins to delete every file that may have the bytes of a record or a value that is gone by now.
-    /// It is for the [cut](crate::LogCut) at this fold, and no sync waits for it.
-    Purge(FoldNumber),
+    /// Once they have gone, the disk says that it is clean through this position. No sync waits for that.
+    Purge(Position),
 }
 
 /// Grows with every sync that one boot of a role asks for.

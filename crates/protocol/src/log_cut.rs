@@ -40,6 +40,18 @@ impl LogCut {
         cut
     }
 
+    /// Where one hub's own tapes end, given the heads of its tapes of each region's blocks.
+    pub fn of_hub(fold: FoldNumber, heads: impl Iterator<Item = Index>) -> Self {
+        Self { fold, blocks: heads.collect(), batches: Vec::new() }
+    }
+
+    /// The same for a stripe replica's batches.
+    pub fn of_stripe(fold: FoldNumber, stripe: Stripe, heads: impl Iterator<Item = Index>) -> Self {
+        let mut batches = vec![Vec::new(); stripe.index()];
+        batches.push(heads.collect());
+        Self { fold, blocks: Vec::new(), batches }
+    }
+
     /// Whether a hub's tapes of each region's blocks start past it, given their bases.
     pub fn is_before_blocks(&self, bases: impl Iterator<Item = Index>) -> bool {
         are_past(&self.blocks, bases)

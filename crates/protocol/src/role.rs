@@ -121,6 +121,9 @@ pub enum AdminCommand {
     /// If the log is empty, the merger's leader moves its time up to this date, and its timeline past
     /// this position. A restored history that ends there can then begin it.
     SkipTo(Date, Position),
+    /// A store that has reached this position sums its state there, and puts the sum in its status. It
+    /// forgets both unless the command is repeated.
+    DigestState(Position),
 }
 
 #[derive(Debug)]

@@ -235,6 +235,19 @@ pub struct StoreStatus {
     /// Why an archive has lately been unable to read a file for a replay.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub replay_blocked: Option<String>,
+    /// See [`AdminCommand::DigestState`](crate::AdminCommand::DigestState).
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub state_digest: Option<(Position, StateDigest)>,
+}
+
+/// The [sum of a store's state](meridian_model::query::Digest::state) at one position.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum StateDigest {
+    Pending,
+    Sum(u64),
+    /// It no longer has that position.
+    Failed,
 }
 
 /// Whether what a stripe replica or a store holds is known to be from its region's global log.

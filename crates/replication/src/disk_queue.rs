@@ -5,7 +5,7 @@
 
 use std::time::Duration;
 
-use meridian_model::{FoldNumber, Instant};
+use meridian_model::{Instant, Position};
 use meridian_protocol::Effect;
 use meridian_protocol::disk::{DiskChange, SyncId};
 
@@ -21,7 +21,7 @@ pub struct DiskQueue {
     deadline: Option<Instant>,
     issued: SyncId,
     issued_at: Instant,
-    purged: FoldNumber,
+    purged: Position,
 }
 
 impl DiskQueue {
@@ -34,11 +34,11 @@ impl DiskQueue {
         SyncId(self.issued.0 + 1)
     }
 
-    /// Pushes a [`DiskChange::Purge`], unless one for as late a cut has been pushed.
-    pub fn purge(&mut self, cut: FoldNumber) {
-        if cut > self.purged {
-            self.purged = cut;
-            self.push(DiskChange::Purge(cut));
+    /// Pushes a [`DiskChange::Purge`], unless one through as late a position has been pushed.
+    pub fn purge(&mut self, through: Position) {
+        if through > self.purged {
+            self.purged = through;
+            self.push(DiskChange::Purge(through));
         }
     }
 

@@ -63,7 +63,9 @@ pub(crate) async fn run(supervisor: &mut Supervisor, repair_after: Duration) -> 
         let step = if supervisor.is_saved { Agent::step } else { Agent::step_unsaved };
         step(&mut agent, now, (&admin.cluster(), own), messages, &mut effects);
         admin.is_confirmed.store(agent.is_confirmed(), Ordering::Release);
-        publish_impasses(&admin, [agent.impasses(), &supervisor.impasses()].concat());
+        let mut impasses = [agent.impasses(), &supervisor.impasses()].concat();
+        impasses.extend(old_copies.impasse(&admin.cluster()));
+        publish_impasses(&admin, impasses);
         for effect in effects.drain(..) {
             match effect {
                 AgentEffect::Send(to, message) => admin.transport.tell(to, message),

@@ -6,7 +6,7 @@ use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
 use std::sync::{Arc, Mutex, MutexGuard};
 use std::task::{Poll, Waker};
 
-use meridian_model::{LogId, Peer, cost};
+use meridian_model::{LogId, Peer, Position, cost};
 use meridian_protocol::disk::TapeLoad;
 use meridian_protocol::status::Status;
 use meridian_protocol::{Input, LogCut, Message};
@@ -36,8 +36,8 @@ pub(crate) enum InboxItem {
     /// For a store.
     Done(Box<meridian_stores::JobDone>),
     StoreTask(StoreTask),
-    /// For a replica, which answers whether its files have nothing from before the cut.
-    Purge(Arc<LogCut>, oneshot::Sender<bool>),
+    /// For a replica, which purges its log through this position if that has been trimmed past the cut.
+    Purge(Position, Arc<LogCut>),
     /// For a hub.
     Returned(Box<meridian_roles::VerdictStage>),
     /// A replica's load has ended, perhaps in failure. That means nothing if it is no longer wanted.

@@ -10,7 +10,7 @@ use std::time::Duration;
 use meridian_model::cluster::{
     Amendment, Configuration, Membership, RoleName, SetStage, Stage, Version,
 };
-use meridian_model::{Cluster, FoldNumber, Instant, LogTime, Peer};
+use meridian_model::{Cluster, FoldNumber, Instant, LogTime, Peer, Position};
 use meridian_protocol::{AdminCommand, BootId};
 use serde::{Deserialize, Serialize};
 
@@ -60,6 +60,8 @@ pub enum NodeMessage {
         asked: Instant,
         shards: Vec<RoleName>,
     },
+    /// From edition 4 on. See [`AdminCommand::DigestState`].
+    DigestState(Peer, Position),
 }
 
 impl NodeMessage {
@@ -286,6 +288,9 @@ impl Agent {
             NodeMessage::Save(store, fold) if own.role(store).is_some() => {
                 effects.push(AgentEffect::Command(store, AdminCommand::Save(fold)));
             }
+            NodeMessage::DigestState(store, at) if own.role(store).is_some() => {
+                effects.push(AgentEffect::Command(store, AdminCommand::DigestState(at)));
+            }
             NodeMessage::Discard(version, role)
                 if self.is_confirmed
                     && version == cluster.version()
@@ -303,6 +308,7 @@ impl Agent {
             }
             NodeMessage::Report { .. }
             | NodeMessage::Save(..)
+            | NodeMessage::DigestState(..)
             | NodeMessage::Discard(..)
             | NodeMessage::AskArchives { .. }
             | NodeMessage::WholeArchives { .. } => {}

@@ -11,6 +11,7 @@ mod agent;
 #[cfg(test)]
 mod agent_tests;
 mod census;
+mod comparison;
 mod confirmation;
 mod moves;
 mod news;
@@ -31,6 +32,7 @@ pub use confirmation::Attestation;
 pub use placement::Placement;
 pub use recall::{recall, stranded_replica};
 pub use report::{DiskUse, NodeReport, RoleReport};
+pub use sets::linger_of;
 pub use spent::SpentReplicas;
 pub use steward::Impasse;
 pub use upgrade::{NodeEditions, Upgrade, UpgradePhase, UpgradeStep};
@@ -38,4 +40,4 @@ pub use upgrade::{NodeEditions, Upgrade, UpgradePhase, UpgradeStep};
 /// By default, the roles of a node that has been silent for this long are rebuilt elsewhere.
 pub const REPAIR_AFTER: Duration = Duration::from_secs(60);
 /// An index that has been replaced is kept for this long after its last search, for that one's next page.
-const LINGER: Duration = Duration::from_secs(5 * 60);
+pub const LINGER: Duration = Duration::from_secs(5 * 60);

@@ -5,8 +5,8 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use meridian_model::cluster::{RoleName, Version};
-use meridian_model::{FoldNumber, Index, LogHistory, LogPoint, Peer, Timeline};
-use meridian_protocol::status::{LogCheck, LoggedConfiguration, Status};
+use meridian_model::{FoldNumber, Index, LogHistory, LogPoint, Peer, Position, Timeline};
+use meridian_protocol::status::{LogCheck, LoggedConfiguration, StateDigest, Status};
 use meridian_protocol::{RegionHealth, ReplicaState};
 use serde::{Deserialize, Serialize};
 
@@ -72,6 +72,12 @@ pub struct RoleReport {
     pub kept: FoldNumber,
     /// See [`StoreStatus::unread_for`](meridian_protocol::status::StoreStatus::unread_for).
     pub unread_for: Option<Duration>,
+    /// How far a store has applied the log.
+    #[serde(default, skip_serializing_if = "Position::is_zero")]
+    pub position: Position,
+    /// See [`NodeMessage::DigestState`](crate::NodeMessage::DigestState).
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub state_digest: Option<(Position, StateDigest)>,
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -90,6 +96,7 @@ impl RoleReport {
         });
         let reached = status.mark().unwrap_or_default().fold;
         let hub = if let Status::Hub(hub) = status { Some(hub) } else { None };
+        let store = if let Status::Store(store) = status { Some(store) } else { None };
         Self {
             peer,
             is_refilled: status.is_refilled(),
@@ -107,8 +114,10 @@ impl RoleReport {
             history: hub.map(|it| Arc::clone(&it.history)),
             groups: groups.collect(),
             reached,
-            kept: if let Status::Store(store) = status { store.saved.fold } else { reached },
-            unread_for: if let Status::Store(store) = status { store.unread_for } else { None },
+            kept: store.map_or(reached, |it| it.saved.fold),
+            unread_for: store.and_then(|it| it.unread_for),
+            position: store.map_or(Position::ZERO, |it| it.applied.position),
+            state_digest: store.and_then(|it| it.state_digest),
         }
     }
 

@@ -3,15 +3,23 @@
 //! A stripe trims its log behind whichever set it takes to serve. So **the old set goes only once the
 //! new one has saved past all that the logs had reached when the last node learned of the switch.**
 
+use std::time::Duration;
+
 use meridian_model::cluster::{SetStage, ShardSet, Version};
 use meridian_model::{FoldNumber, Instant, Peer, Region, StoreKind};
 use meridian_protocol::planted::Bug;
 
+use crate::comparison::Comparison;
 use crate::moves::{CAUGHT_UP_FOLDS, Situation};
 use crate::{NodeMessage, RoleReport};
 
 /// A watch asks again at once, so a stream is kept for only this fraction of the time that an index is.
 const STREAM_LINGER_DIVISOR: u32 = 10;
+
+/// How long a retiring set is kept after its last page, if an index is kept for `linger`.
+pub fn linger_of(kind: StoreKind, linger: Duration) -> Duration {
+    linger / if kind == StoreKind::Stream { STREAM_LINGER_DIVISOR } else { 1 }
+}
 
 /// One stage of one set, since this steward first saw it.
 #[derive(Debug)]
@@ -22,6 +30,7 @@ pub(crate) struct SetWatch {
     all_reported: Instant,
     /// When none of its nodes was last low on space.
     had_room: Instant,
+    pub(crate) comparison: Comparison,
 }
 
 impl SetWatch {
@@ -31,6 +40,7 @@ impl SetWatch {
             barrier: None,
             all_reported: at.now,
             had_room: at.now,
+            comparison: Comparison::default(),
         }
     }
 
@@ -56,17 +66,20 @@ impl SetWatch {
         };
         let (own, serving) = (reports(set), reports(at.cluster.serving(set.kind)));
         if set.stage == SetStage::Building {
-            return is_built(&own, &serving) || Bug::SwitchUnbuilt.is_planted();
+            return Bug::SwitchUnbuilt.is_planted()
+                || (is_built(&own, &serving) && self.comparison.passes(at, (set, region), orders));
         }
-        let divisor = if set.kind == StoreKind::Stream { STREAM_LINGER_DIVISOR } else { 1 };
         if own.iter().all(Option::is_some) {
             self.all_reported = at.now;
         }
         // A silent copy may have been read until it fell silent, and its readers may be waiting for it.
-        let has_readers = matches!(set.kind, StoreKind::Index | StoreKind::Stream);
+        // A purge does not wait on such a guess, since each restart would begin that wait again.
+        let has_readers = matches!(set.kind, StoreKind::Index | StoreKind::Stream)
+            && !at.cluster.awaits_purge(set);
         let silent_for = has_readers.then(|| at.now - self.all_reported);
         let is_read = |copy: &Option<&RoleReport>| {
-            copy.map_or(silent_for, |it| it.unread_for).is_some_and(|it| it < at.linger / divisor)
+            copy.map_or(silent_for, |it| it.unread_for)
+                .is_some_and(|it| it < linger_of(set.kind, at.linger))
         };
         Bug::SwitchUnbuilt.is_planted()
             || self.have_taken_over(at, &serving, &own, orders)

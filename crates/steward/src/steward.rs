@@ -6,7 +6,7 @@ use std::fmt;
 use std::time::Duration;
 
 use meridian_model::cluster::{Change, Membership, Move, RoleName, SetStage, Version};
-use meridian_model::{Instant, Peer, Region, StoreKind};
+use meridian_model::{Instant, Peer, Position, Region, StoreKind};
 use serde::{Deserialize, Serialize};
 
 use crate::moves::{Decision, Situation, StageWatch};
@@ -26,6 +26,8 @@ const LOG_IS_STUCK_AFTER: Duration = Duration::from_secs(3);
 pub enum Impasse {
     ManySilent(Vec<String>),
     NoRoom(String),
+    /// From edition 4 on: a new set does not have the state of the old at this position.
+    Differs(StoreKind, Position),
 }
 
 impl fmt::Display for Impasse {
@@ -39,6 +41,11 @@ impl fmt::Display for Impasse {
                 )
             }
             Self::NoRoom(why) => write!(f, "repair waits, since {why}"),
+            Self::Differs(kind, at) => write!(
+                f,
+                "the new {kind} shards differ from the old at position {at}, so they do not take over; \
+                 see `meridian verify`, and give them up with `meridian reshard --abandon`"
+            ),
         }
     }
 }
@@ -133,6 +140,8 @@ impl Steward {
             } else if !set.passed.contains(&region) {
                 let is_over = watch.is_over(at, (set, region), orders);
                 changes.extend(is_over.then_some(Change::Pass(first, region)));
+                self.impasses
+                    .extend(watch.comparison.difference.map(|it| Impasse::Differs(set.kind, it)));
             } else if is_building && lacks_a_shard(at, (set, region)) {
                 changes.push(Change::WithdrawPass(first, region));
             }

@@ -276,6 +276,8 @@ pub(crate) fn running(peer: Peer, is_refilled: bool) -> RoleReport {
         reached,
         kept,
         unread_for,
+        position: Default::default(),
+        state_digest: None,
     }
 }
 

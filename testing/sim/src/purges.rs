@@ -119,7 +119,7 @@ async fn purge(sim: &Sim, through: Position) {
         let cluster = world.cluster();
         LogCut::of(&cluster, cluster.peers().filter_map(|it| Some((it, world.status(it)?))))
     };
-    while !has_nothing_left(&mut sim.world(), &cut) {
+    while !has_nothing_left(&mut sim.world(), through, &cut) {
         sim.sleep(POLL).await;
     }
     let left = sim.world().places_of_erased_secrets(through);
@@ -140,14 +140,14 @@ fn are_all_refilled(world: &World) -> bool {
 }
 
 /// One round of the command's, whose polls of the status also start the probes.
-fn has_nothing_left(world: &mut World, cut: &LogCut) -> bool {
+fn has_nothing_left(world: &mut World, through: Position, cut: &LogCut) -> bool {
     if !are_all_refilled(world) {
         return false;
     }
     let mut is_clear = !world.has_leftovers();
     for replica in Vec::from_iter(world.cluster().peers().filter(|it| it.lane().is_some())) {
         world.send_admin(replica, AdminCommand::Probe);
-        is_clear &= world.purge_log(replica, cut);
+        is_clear &= world.purge_log(replica, through, cut);
     }
     is_clear
 }

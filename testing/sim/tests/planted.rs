@@ -344,6 +344,12 @@ fn a_donor_that_is_short_of_the_purge() {
     assert_caught_from(PURGES, Bug::DonateShortOfPurge, "was given an erased value");
 }
 
+/// The stewards must notice, while the old archive still serves.
+#[test]
+fn a_purge_that_loses_live_entities() {
+    assert_caught_from(PURGES, Bug::PurgeEveryEntity, "new archive shards differ from the old");
+}
+
 #[test]
 fn a_purged_set_that_follows_the_log_from_its_start() {
     assert_caught_from(PURGES, Bug::FollowIntoPurgedSet, "was given an erased value");

@@ -122,7 +122,14 @@ pub(crate) async fn run(context: &GlobalArgs, command: CallCommand) -> Result<Ex
             Err(error) => Err(error),
         },
         CallCommand::History(history) => history.run(&cli.client).await,
-        CallCommand::Verify(_) => cli.verify().await,
+        CallCommand::Verify(_) => match cli.verify().await {
+            Ok(response) => {
+                let exit = cli.answer(&response, None);
+                let are_clean = crate::remains::are_nodes_clean(&cli.cluster).await;
+                return Ok(if are_clean { exit } else { Exit::Error });
+            }
+            Err(error) => Err(error),
+        },
         CallCommand::Watch(watch) => {
             return Ok(watch.run(&cli).await.map_or_else(|e| cli.fail(e), |()| Exit::Success));
         }

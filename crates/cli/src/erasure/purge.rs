@@ -79,6 +79,7 @@ async fn purge_what_is_due(
         let text = format!("Nothing is due to be purged. {}", left(ledger.unpurged().count()));
         return Ok((json!({"purged_through": ledger.purged_through, "purged": 0}), text));
     }
+    crate::remains::check_removed_nodes(purge.cluster())?;
     purge.replace_sets().await?;
     context.remember(purge.cluster());
     if through > cluster.purged_through() {

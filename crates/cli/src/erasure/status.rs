@@ -30,7 +30,8 @@ pub(crate) struct StatusArgs {
 pub(crate) async fn status(context: &GlobalArgs, args: StatusArgs) -> Result<Exit> {
     let vouched = args.vouch.read()?;
     let cluster = Arc::new(confirm(&context.load_cluster()?).await?);
-    let ledger = Ledger::read(&cluster, &args.connection).await?;
+    let mut ledger = Ledger::read(&cluster, &args.connection).await?;
+    ledger.purged_through = crate::remains::least_clean(&cluster, ledger.purged_through).await;
     let overdue = match args.within {
         Some(age) => ledger.due(Cutoff::ago(age)).await?,
         None => Vec::new(),

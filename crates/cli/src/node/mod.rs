@@ -3,6 +3,7 @@
 //! A command only queues the moves, and then watches them. So the change goes on if the command is
 //! interrupted, and running it again takes up the watch.
 
+mod left_rows;
 mod progress;
 mod request;
 
@@ -18,6 +19,7 @@ use meridian_model::cluster::{NodeConfig, RoleName};
 use meridian_steward::DiskUse;
 use serde_json::json;
 
+pub(crate) use self::left_rows::rows_left_by;
 use self::request::NodeRequest;
 use crate::changes::{await_open_regions, name_obstacles};
 use crate::context::{Exit, GlobalArgs};
@@ -80,7 +82,9 @@ pub(crate) async fn run(context: &GlobalArgs, command: NodeCommand) -> Result<Ex
             "warning: a gateway may lack the balancers' names, so run `meridian secrets renew`: {error:#}"
         ));
     }
-    if let Some(warning) = request.rows_left_in_postgres(&cluster)? {
+    if let Some(leaver) = request.leaver.as_ref().and_then(|name| cluster.node_named(name))
+        && let Some(warning) = rows_left_by(&cluster, leaver)?
+    {
         note(format_args!("warning: {warning}"));
     }
     let added = Vec::from_iter(request.newcomers.iter().map(|node| node.name.as_str()));

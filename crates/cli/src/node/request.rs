@@ -127,32 +127,6 @@ impl NodeRequest {
         why.map_or(Ok(()), |why| Err(anyhow::Error::msg(why)))
     }
 
-    /// A node that is down, or cannot reach its database, is removed without deleting its rows.
-    pub(super) fn rows_left_in_postgres(&self, cluster: &Cluster) -> Result<Option<String>> {
-        let Some(name) = &self.leaver else { return Ok(None) };
-        let leaver = number_of(cluster, name)?;
-        let NodeConfig { postgres, peer, .. } = &cluster.nodes()[leaver];
-        let is_in_use = cluster.present_nodes().any(|it| cluster.nodes()[it].postgres == *postgres);
-        let Some(url) = postgres.as_ref().filter(|_| !is_in_use) else { return Ok(None) };
-        let advice = "No retention applies to them, so drop that schema unless you need it";
-        for place in PgShard::not_placed_on(cluster, leaver)?.into_values() {
-            let can_ask = !place.is_on_loopback() || is_this_machines(peer);
-            match can_ask.then(|| place.leftover()) {
-                Some(Ok(None)) => {}
-                Some(Ok(Some(_))) => {
-                    return Ok(Some(format!("{name} has left rows in {url}. {advice}.")));
-                }
-                Some(Err(_)) | None => {
-                    return Ok(Some(format!(
-                        "this command cannot check {url}, where {name} has left rows if it was down \
-                         or its log says so. {advice}."
-                    )));
-                }
-            }
-        }
-        Ok(None)
-    }
-
     pub(super) fn involves(&self, cluster: &Cluster, it: &Move) -> bool {
         let name = |node: usize| &cluster.nodes()[node].name;
         (self.gathers && matches!(it.role, Peer::Store { .. }) && !it.is_repair)
@@ -162,7 +136,7 @@ impl NodeRequest {
 }
 
 /// Only a machine's own addresses can be bound. Nothing is sent.
-fn is_this_machines(address: &str) -> bool {
+pub(super) fn is_this_machines(address: &str) -> bool {
     address.to_socket_addrs().into_iter().flatten().any(|it| UdpSocket::bind((it.ip(), 0)).is_ok())
 }
 

@@ -170,6 +170,11 @@ impl Cluster {
         self.sets().map(|set| set.purged_through).min().expect("four sets serve")
     }
 
+    /// Whether a purge has begun that cannot end while this set has copies.
+    pub fn awaits_purge(&self, set: &ShardSet) -> bool {
+        self.sets().any(|other| other.purged_through > set.purged_through)
+    }
+
     /// Only the lists of `transactional` attributes are the same in every configuration.
     pub fn attributes(&self) -> &Attributes {
         &self.serving(StoreKind::Index).attributes

@@ -3,7 +3,7 @@
 //! No hub needs old verdicts: a checkpoint and the last window stand for them all. So the log is not
 //! kept for a hub that has been away for long. See journal/rejoin-from-a-checkpoint.md.
 
-use meridian_model::{FoldNumber, Instant, Peer};
+use meridian_model::{FoldNumber, Instant, Peer, Position};
 use meridian_protocol::planted::Bug;
 use meridian_protocol::records::{self, FoldLayout};
 use meridian_protocol::{DiskPressure, Effect, LogCut, Message, SendTo};
@@ -28,14 +28,17 @@ impl LogRole for Hub {
         self.budget = budget;
     }
 
-    fn purge(&mut self, cut: &LogCut) -> bool {
+    fn ends(&self) -> LogCut {
+        LogCut::of_hub(self.certifier.tape.head().into(), self.logs.all().map(CommittedTape::head))
+    }
+
+    fn purge(&mut self, through: Position, cut: &LogCut) {
         let folds = self.merger.group.committed().base().min(self.certifier.tape.base());
         let is_trimmed = FoldNumber::from(folds) >= cut.fold
             && cut.is_before_blocks(self.logs.all().map(CommittedTape::base));
         if is_trimmed {
-            self.disk.purge(cut.fold);
+            self.disk.purge(through);
         }
-        is_trimmed
     }
 
     fn lend(&mut self) -> Option<Box<VerdictStage>> {

@@ -5,7 +5,7 @@
 
 use std::collections::{BTreeMap, VecDeque};
 
-use meridian_model::{BatchNumber, FoldNumber, Instant, LogHistory, Region, codec};
+use meridian_model::{BatchNumber, FoldNumber, Instant, LogHistory, Position, Region, codec};
 use meridian_protocol::records::{self, BatchRun, CommitBatch, Watermark};
 use meridian_protocol::{DiskPressure, Effect, LogCut, Message, SendTo};
 use meridian_replication::{CommittedTape, DiskQueue, Tape};
@@ -198,13 +198,17 @@ impl LogRole for StripeReplica {
         self.budget = budget;
     }
 
-    fn purge(&mut self, cut: &LogCut) -> bool {
+    fn ends(&self) -> LogCut {
+        let heads = self.batches.all().map(CommittedTape::head);
+        LogCut::of_stripe(self.commit_batches.tape.head().into(), self.stripe, heads)
+    }
+
+    fn purge(&mut self, through: Position, cut: &LogCut) {
         let is_trimmed = FoldNumber::from(self.commit_batches.tape.base()) >= cut.fold
             && cut.is_before_batches(self.stripe, self.batches.all().map(CommittedTape::base));
         if is_trimmed {
-            self.disk.purge(cut.fold);
+            self.disk.purge(through);
         }
-        is_trimmed
     }
 }
 

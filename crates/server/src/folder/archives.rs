@@ -4,20 +4,21 @@
 //! copies that may all have been given the same wrong option. So the node's folder records the
 //! location.
 
+use std::collections::BTreeSet;
 use std::fs;
 use std::path::Path;
 
 use anyhow::{Context, Result, bail, ensure};
-use meridian_model::cluster::{Membership, RoleName};
-use meridian_model::{Cluster, LogPoint, Peer, StoreKind};
+use meridian_model::cluster::RoleName;
+use meridian_model::{Cluster, Shard, StoreKind};
 use meridian_stores::MANIFEST;
-use meridian_stores::s3::S3Folder;
+use meridian_stores::s3::{S3Folder, UnusedCopy};
 
-use super::disputes::is_disputed;
 use super::files::write_durably;
-use super::stamps::{ROLE_FILE, RoleOwner, Stamp};
+use super::remnants::{Fate, Remnant, Survey};
+use super::stamps::{ROLE_FILE, Stamp};
 use super::{NodeFolder, folder_name};
-use crate::old_copies::{OldCopy, Survey};
+use crate::old_copies::OldCopy;
 
 const RECORD: &str = "archive-url";
 
@@ -64,85 +65,79 @@ impl NodeFolder {
     pub(crate) fn keeps_archives_on_s3(&self) -> bool {
         self.archives.is_some()
     }
+}
 
-    /// It changes nothing, and blocks for as long as S3 takes.
-    pub(crate) fn survey_s3(&self, cluster: &Cluster, node: usize) -> Result<Survey> {
-        let Some(S3Archives { cluster: all, .. }) = &self.archives else {
-            return Ok(Survey::default());
-        };
-        let mut survey = Survey::default();
-        for (role, folder) in self.unused_on_s3(cluster, node)? {
+impl Survey<'_> {
+    pub(super) fn look_on_s3(&mut self) -> Result<()> {
+        let Some(S3Archives { cluster: all, own }) = &self.folder.archives else { return Ok(()) };
+        let listed = own
+            .folders_with_history()
+            .with_context(|| format!("cannot look for old copies in {own}"))?;
+        let listed = listed.iter().filter_map(|name| name.replacen('-', "/", 1).try_into().ok());
+        // A listing may leave anything out, so the shards that were replaced last are sought by name.
+        let serving = self.cluster.serving(StoreKind::Archive);
+        let earlier = serving.first.0.checked_sub(1).map(Shard);
+        let earlier = earlier.and_then(|it| self.cluster.set_of(RoleName::Store(serving.kind, it)));
+        let roles = BTreeSet::from_iter(listed.chain(earlier.iter().flat_map(|set| set.roles())));
+        for role in roles {
+            let folder = own.join(&folder_name(role));
             let unreadable = || format!("cannot read the old copy in {folder}, so it is kept");
-            let found = self.old_copy(cluster, node, role, &folder).with_context(unreadable)?;
-            if let Some(copy) = found {
-                survey.copies.insert(role, copy);
-            } else if folder.has_history().with_context(unreadable)? {
-                survey.warnings.push(format!(
-                    "{folder} is no longer used, but is damaged or may hold what the log has lost; \
-                     it is left for an operator to delete"
-                ));
-            }
+            self.look_at_copy(role, &folder).with_context(unreadable)?;
         }
-        let is_removed = |other: &usize| {
-            cluster.membership(*other) == Membership::Removed
-                && cluster.region_of(*other) == cluster.region_of(node)
-        };
-        for removed in (0..cluster.nodes().len()).filter(is_removed) {
-            let folder = all.join(&cluster.nodes()[removed].name);
-            // This node may have no right to list another's folder.
-            if folder.has_history().unwrap_or(false) {
-                survey.warnings.push(format!(
-                    "{folder} has the archives of a node that was removed before it could delete \
-                     them; it is left for an operator to delete"
-                ));
-            }
-        }
-        Ok(survey)
-    }
-
-    /// Those of the roles that have left the node, unless they may hold what the log has lost.
-    pub(super) fn delete_damaged_on_s3(&self, cluster: &Cluster, node: usize) -> Result<()> {
-        for (role, folder) in self.unused_on_s3(cluster, node)? {
-            if !is_disputed(&self.path.join(folder_name(role))) {
-                let failed = || format!("cannot delete the damaged copies in {folder}");
-                folder.delete_damaged().with_context(failed)?;
-            }
+        for removed in self.removed_nodes() {
+            let folder = all.join(&self.cluster.nodes()[removed].name);
+            let why = match folder.has_history() {
+                Ok(false) => continue,
+                Ok(true) => {
+                    "has the archives of a node that was removed before it could delete them; \
+                             it is left for an operator to delete"
+                }
+                // It is not this node's own, so that is no reason to keep it from leaving.
+                Err(_) => "cannot be listed, and may have the archives of a node that was removed",
+            };
+            self.found.push(Remnant::new(Fate::Kept, format!("{folder} {why}")));
         }
         Ok(())
     }
 
-    /// The node's folders on S3 for roles that it does not have.
-    fn unused_on_s3(&self, cluster: &Cluster, node: usize) -> Result<Vec<(RoleName, S3Folder)>> {
-        let Some(S3Archives { own, .. }) = &self.archives else { return Ok(Vec::new()) };
-        let names =
-            own.folders().with_context(|| format!("cannot look for old copies in {own}"))?;
-        let unused = names.into_iter().filter_map(|name| {
-            let role = RoleName::try_from(name.replacen('-', "/", 1)).ok()?;
-            (!cluster.nodes()[node].roles.contains(&role)).then(|| (role, own.join(&name)))
-        });
-        Ok(unused.collect())
+    /// The live generation counts only if the role has left.
+    fn look_at_copy(&mut self, role: RoleName, folder: &S3Folder) -> Result<()> {
+        if !self.hosts(role) {
+            if let Some(copy) = folder.unused_copy()? {
+                self.add_generation(role, copy, true)?;
+            }
+        } else if self.target.is_zero() {
+            return Ok(());
+        }
+        let earlier = folder.earlier_generations()?;
+        earlier.into_iter().try_for_each(|copy| self.add_generation(role, copy, false))
     }
 
-    /// `None` unless the copy has objects and a sound manifest, is stamped as this role's, and has not diverged from the log.
-    fn old_copy(
-        &self,
-        cluster: &Cluster,
-        node: usize,
-        role: RoleName,
-        folder: &S3Folder,
-    ) -> Result<Option<(OldCopy, LogPoint)>> {
-        let RoleName::Store(kind @ StoreKind::Archive, shard) = role else { return Ok(None) };
-        let peer = Peer::Store { region: cluster.region_of(node), kind, shard, copy: 0 };
-        if cluster.set_of(role).is_none() || is_disputed(&self.of(peer)) {
-            return Ok(None);
-        }
-        let Some(copy) = folder.unused_copy()? else { return Ok(None) };
-        let stamp = copy.read_beside(ROLE_FILE)?;
-        let stamp = RoleOwner::of(cluster, peer).check_bytes(stamp.as_deref(), &copy);
-        if !matches!(stamp, Ok(Stamp::Intact(()) | Stamp::Older(()))) {
-            return Ok(None);
-        }
-        let saved = copy.saved().ok();
-        Ok(saved.map(|mark| (OldCopy::OnS3(copy), mark.destination().unwrap_or(mark.point()))))
+    /// A live one may be deleted if its stamp and its manifest are sound, and a damaged one once a purge
+    /// needs that. One of a set that the log has lost never may.
+    fn add_generation(&mut self, role: RoleName, copy: UnusedCopy, is_live: bool) -> Result<()> {
+        let (owner, stamp) = (self.owner_of(role), copy.read_beside(ROLE_FILE)?);
+        let stamp =
+            owner.context("no store's").and_then(|it| it.check_bytes(stamp.as_deref(), &copy));
+        let clean_through = self.claim_of(role, &stamp);
+        let point = copy.saved().ok().map(|mark| mark.destination().unwrap_or(mark.point()));
+        let is_needless = match stamp {
+            Ok(Stamp::Intact(()) | Stamp::Older(())) if is_live => point.is_some(),
+            Ok(_) => !is_live && clean_through < self.target,
+            Err(_) => false,
+        };
+        let (what, fate) = if is_needless && self.may_discard(role) {
+            let what = format!("its old copy of {role} in {copy} has yet to be deleted");
+            (what, Fate::Deletable(role, OldCopy::OnS3(copy.into()), point.filter(|_| is_live)))
+        } else {
+            let what = format!(
+                "{copy} is no longer used, but is damaged or may hold what the log has lost. It may be the \
+                 last copy of some history, so keep it until `meridian verify` passes; it is then left for \
+                 an operator to delete"
+            );
+            (what, Fate::Kept)
+        };
+        self.found.push(Remnant { what, clean_through, fate });
+        Ok(())
     }
 }

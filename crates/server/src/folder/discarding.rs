@@ -98,7 +98,7 @@ impl NodeFolder {
 }
 
 /// An operator may have deleted it already.
-fn unless_gone(outcome: io::Result<()>) -> io::Result<()> {
+pub(crate) fn unless_gone(outcome: io::Result<()>) -> io::Result<()> {
     outcome.or_else(|error| if error.kind() == ErrorKind::NotFound { Ok(()) } else { Err(error) })
 }
 

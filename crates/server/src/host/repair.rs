@@ -186,6 +186,7 @@ mod tests {
             let mark = Watermark { position: Position(position), ..Watermark::default() };
             let store = Reporting(StoreStatus {
                 unread_for: None,
+                state_digest: None,
                 compaction_blocked: None,
                 replay_blocked: None,
                 applied: mark,

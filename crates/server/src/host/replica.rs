@@ -2,10 +2,10 @@
 
 use std::sync::Arc;
 
-use meridian_model::{Instant, Peer};
+use meridian_model::{Instant, Peer, Position};
 use meridian_protocol::disk::RecoveredDisk;
 use meridian_protocol::timing::HEARTBEAT;
-use meridian_protocol::{BootId, Input, Role};
+use meridian_protocol::{AdminCommand, BootId, Input, LogCut, Role};
 use meridian_roles::{Hub, LogRole, RoleBudget, StripeReplica};
 use meridian_storage::failure::{RoleFailure, catch};
 use meridian_storage::log::LogStore;
@@ -27,6 +27,29 @@ pub(super) struct HostedReplica {
     host: Arc<RoleHost>,
     next_budget: Instant,
     busy: BusyTime,
+    /// The purge that the log is making up for, and where its tapes ended when it began to.
+    missed_purge: Option<(Position, LogCut)>,
+}
+
+impl HostedReplica {
+    /// Cleans a log that missed the cluster's last purge, as one does that is new or was rolled back.
+    fn make_up_for_purge(&mut self, now: Instant) {
+        let through = self.host.cluster().purged_through();
+        if self.disk.clean_through() >= through {
+            return;
+        }
+        self.missed_purge.take_if(|(begun, _)| *begun != through);
+        // Until it is refilled, it may yet be sent old records by another replica that was rolled back.
+        if self.missed_purge.is_none() && self.role.status(now).is_refilled() {
+            self.missed_purge = Some((through, self.role.ends()));
+        }
+        let Some((_, cut)) = &self.missed_purge else { return };
+        self.role.purge(through, cut);
+        // An idle log is trimmed no further.
+        for inbox in self.host.transport.local.layout.load().inboxes.values() {
+            inbox.offer(InboxItem::Input(Input::Admin(AdminCommand::Probe)), 0);
+        }
+    }
 }
 
 impl HostedRole for HostedReplica {
@@ -66,6 +89,7 @@ impl HostedRole for HostedReplica {
                     host: Arc::clone(host),
                     next_budget: now,
                     busy: BusyTime::default(),
+                    missed_purge: None,
                 })
             }
             // The log's threads must have closed the folder before it is set aside.
@@ -83,8 +107,8 @@ impl HostedRole for HostedReplica {
     fn take(&mut self, now: Instant, item: InboxItem) {
         match item {
             InboxItem::Returned(stage) => self.role.take_back(now, stage),
-            InboxItem::Purge(cut, reply) => {
-                _ = reply.send(self.role.purge(&cut) && self.disk.purged() >= cut.fold);
+            InboxItem::Purge(through, cut) if self.disk.clean_through() < through => {
+                self.role.purge(through, &cut);
             }
             _ => {}
         }
@@ -101,6 +125,7 @@ impl HostedRole for HostedReplica {
             self.next_budget = now + HEARTBEAT;
             self.role.note_busy(now, self.busy.total());
             self.role.set_budget(self.host.log_pool.budget(self.host.me, self.role.log_bytes()));
+            self.make_up_for_purge(now);
         }
     }
 

@@ -6,9 +6,11 @@ use meridian_model::{
     Edition, FoldNumber, Index, Lane, LogHistory, LogPoint, Position, Stripe, Timeline,
 };
 
+use meridian_protocol::status::StateDigest;
+
 use super::*;
 use crate::report::GroupReport;
-use crate::{LINGER, NodeMessage};
+use crate::{Impasse, LINGER, NodeMessage};
 
 const A_WEEK: Duration = Duration::from_secs(7 * 86_400);
 const EAST: Region = Region(0);
@@ -73,7 +75,9 @@ impl Stewarded {
         let roles = own.map(|peer| {
             let group = peer.lane().map(|_| GroupReport { leads: false, committed: last, last });
             let groups = Vec::from_iter(group);
-            RoleReport { groups, reached: fold, kept: fold, ..running(peer, true) }
+            let (position, state_digest) = (Position(1), Some((Position(1), StateDigest::Sum(0))));
+            let sound = running(peer, true);
+            RoleReport { groups, reached: fold, kept: fold, position, state_digest, ..sound }
         });
         let (roles, silences) = (roles.collect(), self.census.silences());
         NodeReport { roles, silences, ..NodeReport::default() }
@@ -177,6 +181,41 @@ fn a_retiring_index_that_falls_silent_counts_as_read_for_a_whole_linger() {
     for (time, left) in [(LINGER * 9 / 10, 1), (LINGER / 5, 0)] {
         east.pass(time, &[SPARE], |report| report.silences.clear());
         assert_eq!(east.cluster.retiring(StoreKind::Index).count(), left);
+    }
+}
+
+/// The steward, five minutes after new shards were begun whose first copy gives this digest.
+fn compared(kind: StoreKind, digest: StateDigest) -> (Stewarded, RoleName) {
+    let (mut east, new) = Stewarded::building(&with_spares(0), kind);
+    east.pass(Duration::from_secs(300), &[], |report| {
+        for copy in report.roles.iter_mut().filter(|it| RoleName::from(it.peer) == new) {
+            copy.state_digest = Some((copy.position, digest));
+        }
+    });
+    (east, new)
+}
+
+#[test]
+fn new_shards_take_over_only_if_they_have_the_state_of_the_old() {
+    for kind in [StoreKind::Kv, StoreKind::Archive] {
+        let (east, new) = compared(kind, StateDigest::Sum(0));
+        assert_eq!(east.first_serving(kind), new);
+        let (east, new) = compared(kind, StateDigest::Pending);
+        assert_ne!(east.first_serving(kind), new);
+        let (mut east, new) = compared(kind, StateDigest::Sum(1));
+        assert_ne!(east.first_serving(kind), new);
+        assert_eq!(east.steward.impasses, [Impasse::Differs(kind, Position(1))]);
+        // The bad copy has been replaced.
+        east.pass(Duration::from_secs(70), &[], |_| ());
+        assert_eq!((east.first_serving(kind), east.steward.impasses), (new, Vec::new()));
+    }
+}
+
+#[test]
+fn only_a_set_that_can_be_rebuilt_is_replaced_without_a_comparison() {
+    for kind in [StoreKind::Kv, StoreKind::Archive] {
+        let (east, new) = compared(kind, StateDigest::Failed);
+        assert_eq!(east.first_serving(kind) == new, kind.is_replayable());
     }
 }
 

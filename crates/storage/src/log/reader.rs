@@ -26,8 +26,8 @@ const SCRUBBED_BYTES: u32 = 256 << 10;
 pub(super) struct LogReader {
     pub(super) dir: LogDirectory,
     index: Mutex<LogIndex>,
-    /// See [`LogStore::purged`](super::LogStore::purged).
-    pub(super) purged: AtomicU64,
+    /// See [`clean_through`](super::clean_through).
+    pub(super) clean_through: AtomicU64,
 }
 
 impl LogReader {
@@ -40,7 +40,9 @@ impl LogReader {
         // sync.
         dir.volume.sync_parent(&dir.path).map_err(RoleFailure::of_sync)?;
         let RecoveredLog { index, newest, spares } = recover(&dir)?;
-        let tapes = Arc::new(Self { dir, index: Mutex::new(index), purged: AtomicU64::new(0) });
+        dir.void_marks()?;
+        let clean_through = AtomicU64::new(dir.clean_through()?.0);
+        let tapes = Arc::new(Self { dir, index: Mutex::new(index), clean_through });
         let writer = LogWriter::new(Arc::clone(&tapes), Arc::clone(space), newest, spares)?;
         Ok((tapes, writer))
     }

@@ -15,7 +15,7 @@ use std::sync::atomic::Ordering;
 use std::time::{Duration, Instant};
 
 use bytes::Bytes;
-use meridian_model::{FoldNumber, Index};
+use meridian_model::{Index, Position};
 use meridian_protocol::disk::{DiskChange, TapeRecord};
 
 use super::appender::DirectAppender;
@@ -37,6 +37,7 @@ const STEP_BYTES: u32 = 1 << 20;
 const SPARE_FOR: Duration = Duration::from_secs(30);
 /// Freeing gigabytes at once can hold up every sync on the disk for minutes.
 const FREEING_PAUSE: Duration = Duration::from_secs(1);
+const RETRY_PURGE_AFTER: Duration = Duration::from_secs(10);
 
 pub(super) struct LogWriter {
     reader: Arc<LogReader>,
@@ -49,8 +50,8 @@ pub(super) struct LogWriter {
     spares: RecycledFiles,
     /// The file and offset before which no record is live.
     compacted: (u64, u32),
-    /// The cut of a purge that is under way.
-    purging: Option<FoldNumber>,
+    /// How far a purge that is under way goes, and from when it may try to end.
+    purging: Option<(Position, Instant)>,
     /// No other replica has what recovery may drop as torn. So a write is
     /// [confirmed](Self::confirm) durably before it counts.
     pub(super) is_only_copy: bool,
@@ -128,8 +129,9 @@ impl LogWriter {
             DiskChange::Put { tape, key, value } => {
                 self.add(ItemHeader::Metadata { tape: tape.slot(), key }, &value);
             }
-            DiskChange::Purge(cut) => {
-                (self.purging, self.spares.first_clean) = (Some(cut), self.current.number + 1);
+            DiskChange::Purge(through) => {
+                self.purging = Some((through, Instant::now()));
+                self.spares.first_clean = self.current.number + 1;
             }
         }
     }
@@ -179,14 +181,20 @@ impl LogWriter {
             || self.current.number < self.spares.first_clean
     }
 
-    /// Ends a purge once the files from before it have been freed and deleted. One that fails is given up.
+    /// Ends a purge once the files from before it have been freed and deleted.
     pub(super) fn end_purge(&mut self) {
         let (dir, first_clean) = (&self.reader.dir, self.spares.first_clean);
         let first = self.spares.files.front().map_or(self.oldest, |(file, _)| *file);
-        let Some(cut) = self.purging.take_if(|_| first >= first_clean) else { return };
-        match dir.remove_all_before(first_clean) {
-            Ok(()) => self.reader.purged.store(cut.0, Ordering::Release),
-            Err(error) => tracing::error!("cannot purge {}: {error}", dir.path.display()),
+        let may_end =
+            |(_, from): &mut (_, Instant)| first >= first_clean && *from <= Instant::now();
+        let Some((through, _)) = self.purging.take_if(may_end) else { return };
+        match dir.remove_all_before(first_clean).and_then(|()| dir.mark_clean(first_clean, through))
+        {
+            Ok(()) => self.reader.clean_through.store(through.0, Ordering::Release),
+            Err(error) => {
+                tracing::error!("cannot purge {}: {error}", dir.path.display());
+                self.purging = Some((through, Instant::now() + RETRY_PURGE_AFTER));
+            }
         }
     }
 

@@ -152,6 +152,14 @@ pub(crate) fn saved_in(folder: &Path) -> Result<Watermark> {
     saved_by(&FileSystem.read_whole(&folder.join(MANIFEST))?)
 }
 
+/// The paths of its pages, and of the objects that are on none. A damaged manifest names nothing.
+#[cfg(feature = "s3")]
+pub(crate) fn files_named_by(manifest: &[u8]) -> Vec<String> {
+    let Ok(manifest) = ArchiveManifest::parse(manifest) else { return Vec::new() };
+    let objects = manifest.objects.iter().map(|it| &it.file);
+    manifest.pages.iter().chain(objects).map(|it| it.path.clone()).collect()
+}
+
 pub(crate) fn saved_by(manifest: &[u8]) -> Result<Watermark> {
     Ok(ArchiveManifest::parse(manifest)?.saved)
 }

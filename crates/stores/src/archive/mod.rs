@@ -56,10 +56,10 @@ use std::time::Duration;
 
 pub use blob_store::{BlobStore, Upload};
 pub use catalog::MANIFEST;
-#[cfg(feature = "s3")]
-pub(crate) use catalog::saved_by;
 pub(crate) use catalog::saved_in;
 use catalog::{ArchiveSizes, Catalog};
+#[cfg(feature = "s3")]
+pub(crate) use catalog::{files_named_by, saved_by};
 use columns::Provenance;
 use compaction::Compaction;
 use date_index::DateMark;

@@ -9,6 +9,7 @@ use std::collections::BTreeSet;
 use std::ops::Range;
 
 use meridian_model::{Buckets, Changes, Key, Position, StoreKind, UnorderedMap, Write, erasure};
+use meridian_protocol::planted::Bug;
 
 use super::blob_store::{BlobStore, damaged};
 use super::catalog::Catalog;
@@ -129,6 +130,13 @@ impl Redaction {
         match self.is_erased(row) {
             _ if self.into.kind == StoreKind::Stream => {
                 (row.position > self.into.purged_through).then(|| row.to_write())
+            }
+            false
+                if Bug::PurgeEveryEntity.is_planted()
+                    && self.into.kind == StoreKind::Archive
+                    && row.position < self.into.purged_through =>
+            {
+                None
             }
             false => Some(row.to_write()),
             true if row.position == Position::ZERO => None,

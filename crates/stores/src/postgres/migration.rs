@@ -1,12 +1,10 @@
-//! Brings older tables to the version that the cluster writes. No row changes.
+//! Brings older tables to the newest version, with which earlier releases work too. No row changes.
 //!
 //! Version 7 has another primary key than 6, and version 8 has subscribers check their rows.
 //!
 //! Every statement of a copy is right with either key, and only slower with the old one. So each
 //! step is a transaction of its own, and one that the server refuses is left for the next opening,
 //! with a warning in the server's log.
-
-use meridian_model::Format;
 
 use super::connection::PgConnection;
 use super::write::BEGIN_CLAIM;
@@ -34,22 +32,18 @@ pub(super) const VERSION_8: &str = include_str!("version_8.sql");
 const LACKS_VERSION_8: &str = "NOT EXISTS (
     SELECT FROM pg_trigger WHERE tgrelid = 'versions'::regclass AND tgname = 'replicated_row')";
 
-pub(super) fn writes_version_8() -> bool {
-    Format::Postgres.version() >= 8
-}
-
 pub(super) fn migrate(conn: &PgConnection) -> Result<()> {
     let guards = include_str!("tables.sql").split("-- GUARDS").nth(1).expect("they are marked");
     // Its new column waits for every reader, as the new key does.
     let version_8 =
         format!("SET LOCAL lock_timeout = '2s'; {}", VERSION_8.trim_end_matches([';', '\n']));
-    let last_step = writes_version_8().then_some((LACKS_VERSION_8, &*version_8, "triggers"));
     let steps = [
         (HAS_OLD_GUARDS, guards.trim_end_matches([';', '\n']), "functions"),
         (HAS_OLD_KEY, BUILD_KEY, "primary key"),
         (HAS_OLD_KEY, SWAP_KEYS, "primary key"),
+        (LACKS_VERSION_8, &version_8, "triggers"),
     ];
-    steps.into_iter().chain(last_step).try_for_each(|(is_due, step, what)| {
+    steps.into_iter().try_for_each(|(is_due, step, what)| {
         conn.run(&format!(
             "{BEGIN_CLAIM}; DO $step$ BEGIN
                 IF {is_due} THEN {step}; END IF;

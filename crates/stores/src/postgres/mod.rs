@@ -24,6 +24,7 @@ mod migration;
 mod ranges;
 mod read;
 mod row;
+mod statistics;
 mod store;
 mod tls;
 mod write;
@@ -43,6 +44,7 @@ use self::address::{PgHost, PgUrl};
 use self::connection::PgConnection;
 pub use self::leftovers::PgLeftover;
 use self::ranges::RangeChecksums;
+pub use self::statistics::PgStatistics;
 use crate::{Store, StoreError, StoreSpec};
 
 /// Where one copy is kept, and which node owns it. Creating this sends no request.

@@ -12,6 +12,7 @@ use std::time::Duration;
 use meridian_model::query::{DigestFloors, Query, QueryAnswer, QueryError, VerifyId};
 use meridian_model::{Instant, Peer, Position, limits};
 use meridian_protocol::CorrelationId;
+use meridian_protocol::status::StateDigest;
 
 use super::job::{JobClass, JobKind, QueryResponse, QueuedQuery, StoreJob};
 use crate::QueryMeter;
@@ -25,6 +26,9 @@ const WAIT: Duration = Duration::from_secs(1);
 
 /// A job expires this long after its last poll. A caller may spend that long on another store.
 const EXPIRY: Duration = limits::TIMEOUT;
+
+/// That of the job which a steward asks for, to compare two sets.
+const STEWARDS: VerifyId = VerifyId(u64::MAX);
 
 #[derive(Default)]
 pub(super) struct DigestJobs {
@@ -49,6 +53,13 @@ enum DigestStage {
     Done(QueryResponse),
 }
 
+impl DigestJob {
+    fn new(now: Instant, scope: (Position, DigestFloors), query: Query) -> Self {
+        let (stage, meter, waiters) = (DigestStage::Queued, Arc::default(), Vec::new());
+        Self { scope, query, stage, meter, waiters, asked_at: now }
+    }
+}
+
 impl Drop for DigestJob {
     fn drop(&mut self) {
         self.meter.abandon();
@@ -61,9 +72,7 @@ impl DigestJobs {
         let Query::Digest { verify_id: id, floors, .. } = request.query else { return false };
         let scope = (request.at, floors);
         if self.known.get(&id).is_none_or(|job| job.scope < scope) && self.make_room(id) {
-            let (stage, meter, waiters) = (DigestStage::Queued, Arc::default(), Vec::new());
-            let query = request.query.clone();
-            self.known.insert(id, DigestJob { scope, query, stage, meter, waiters, asked_at: now });
+            self.known.insert(id, DigestJob::new(now, scope, request.query.clone()));
         }
         let fits = |job: &&mut DigestJob| job.scope == scope && job.waiters.len() < MAX_WAITERS;
         let Some(job) = self.known.get_mut(&id).filter(fits) else { return false };
@@ -71,6 +80,29 @@ impl DigestJobs {
         job.waiters.push((request.from, request.id, now + wait));
         job.asked_at = now;
         true
+    }
+
+    /// The store must have reached that position.
+    pub(super) fn ask_for_state(&mut self, now: Instant, at: Position) {
+        let floors = DigestFloors { changes_after: at, removals_after: at };
+        if let Some(job) = self.known.get_mut(&STEWARDS).filter(|job| job.scope.0 == at) {
+            job.asked_at = now;
+        } else if self.make_room(STEWARDS) {
+            let query = Query::digest_after(STEWARDS, floors);
+            self.known.insert(STEWARDS, DigestJob::new(now, (at, floors), query));
+        }
+    }
+
+    pub(super) fn of_state(&self) -> Option<(Position, StateDigest)> {
+        let job = self.known.get(&STEWARDS)?;
+        let outcome = match &job.stage {
+            DigestStage::Queued | DigestStage::Reading => StateDigest::Pending,
+            DigestStage::Done(Ok(
+                QueryAnswer::Digest(digest) | QueryAnswer::PurgedDigest { digest, .. },
+            )) => digest.state.map_or(StateDigest::Failed, StateDigest::Sum),
+            DigestStage::Done(_) => StateDigest::Failed,
+        };
+        Some((job.scope.0, outcome))
     }
 
     /// If need be, evicts the finished job that was polled longest ago.

@@ -18,6 +18,7 @@ mod feed;
 mod job;
 mod queries;
 mod read_usage;
+mod readers;
 mod recipient;
 mod refill;
 mod replayer;
@@ -32,7 +33,6 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
-use meridian_model::query::Query;
 use meridian_model::{
     Attributes, Cluster, FoldNumber, Index, Instant, Lane, LogId, LogTime, Name, Peer, Position,
     RestoredHistory, StoreKind,
@@ -41,9 +41,7 @@ use meridian_protocol::disk::TapeId;
 use meridian_protocol::records::Watermark;
 use meridian_protocol::status::{LogCheck, Status, StoreActivity, StoreStatus};
 use meridian_protocol::timing::HEARTBEAT;
-use meridian_protocol::{
-    AdminCommand, BootId, Effect, Input, Message, QueryRequest, Role, SendTo, TapeMessage,
-};
+use meridian_protocol::{AdminCommand, BootId, Effect, Input, Message, Role, SendTo, TapeMessage};
 use meridian_replication::{EARLY_BYTES, Follower, StandbyRouter, TapeSource};
 
 use crate::{Recipes, SaveUrgency, Store};
@@ -53,6 +51,7 @@ use donor::Donor;
 use job::{Importer, JobKind, JobOutcome};
 pub use job::{JobClass, JobDone, StoreJob};
 use queries::QueryScheduler;
+use readers::Readers;
 use recipient::{Recipient, RestoreProgress};
 use refill::Refill;
 use replayer::{ArchivePart, Replayer};
@@ -144,8 +143,7 @@ pub struct StoreReplica {
     donor: Donor,
     queries: QueryScheduler,
     subscribers: Subscribers,
-    /// See [`StoreStatus::unread_for`].
-    last_read: Option<Instant>,
+    readers: Readers,
     jobs: Vec<StoreJob>,
     outbox: Vec<Effect>,
     report_at: Instant,
@@ -279,10 +277,11 @@ impl StoreReplica {
             donor: Donor::new(boot),
             queries: QueryScheduler::default(),
             subscribers: Subscribers::new(now, kind, store),
-            last_read: Some(now).filter(|_| {
-                matches!(kind, StoreKind::Index | StoreKind::Stream)
-                    && store.applied() != Watermark::default()
-            }),
+            readers: Readers::new(
+                cluster,
+                me,
+                (store.applied() != Watermark::default()).then_some(now),
+            ),
             jobs: Vec::new(),
             outbox: Vec::new(),
             report_at: now,
@@ -415,14 +414,7 @@ impl StoreReplica {
             Message::MarkChecked(mark, it) => self.confirmation.on_checked(now, from, mark, it),
             Message::Queries(asked) => {
                 asked.iter().for_each(|request| self.subscribers.record(&request.query));
-                // A gateway's word of where its readers are has no timeout.
-                let is_page = |it: &QueryRequest| {
-                    matches!(
-                        it.query,
-                        Query::Search { .. } | Query::Select { .. } | Query::Events { .. }
-                    ) && !it.timeout.is_zero()
-                };
-                self.last_read = self.last_read.max(asked.iter().any(is_page).then_some(now));
+                asked.iter().for_each(|it| self.readers.note(now, it, self.subscribers.floor));
                 self.queries.admit(now, from, asked, self.applied.position);
             }
             Message::Save(fold) => self.want_saved(fold),
@@ -605,6 +597,9 @@ impl Role for StoreReplica {
             Input::Message { from, message } => self.receive(now, from, message),
             Input::Admin(AdminCommand::Hold(held)) => self.held = held,
             Input::Admin(AdminCommand::Save(fold)) => self.want_saved(fold),
+            Input::Admin(AdminCommand::DigestState(at)) if at <= self.applied.position => {
+                self.queries.digests.ask_for_state(now, at);
+            }
             Input::Disconnected(peer) => self.follower.on_disconnected(peer),
             Input::LowOnDisk(low_on_disk) => self.low_on_disk = low_on_disk,
             Input::Configured(cluster) => {
@@ -619,6 +614,7 @@ impl Role for StoreReplica {
                 self.archives = replayer::archives_of(&cluster, self.me);
                 self.replayer.iter_mut().for_each(|it| it.set_donors(&self.archives));
                 self.partners = seeding::partners(&cluster, self.me);
+                self.readers.configure(&cluster, self.me);
             }
             Input::ConfirmedThrough(time) => {
                 self.retention_holds_through = time;
@@ -693,7 +689,8 @@ impl Role for StoreReplica {
             lacks_donor,
             refilled,
             continues_in_log,
-            unread_for: self.last_read.map(|read| now - read),
+            unread_for: self.readers.unread_for(now),
+            state_digest: self.queries.digests.of_state(),
             compaction_blocked: self.compaction_blocked.as_ref().map(|(why, _)| why.clone()),
             replay_blocked: self.donor.replay_blocked(now),
         })

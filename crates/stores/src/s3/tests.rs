@@ -395,6 +395,14 @@ fn an_unused_copy_is_deleted_unless_it_has_been_opened_since_it_was_examined() {
     assert_intact(&folder, 2);
 }
 
+#[test]
+fn an_unused_copy_whose_files_a_listing_leaves_out_is_not_taken_for_empty() {
+    let server = Arc::new(FaultyServer::default());
+    save(&*open(&server.folder()), 1).unwrap();
+    *lock(&server.unlisted) = Some("copy/1/");
+    assert!(matches!(server.folder().unused_copy(), Err(StoreError::Unreachable(_))));
+}
+
 fn paths_in(server: &FaultyServer) -> Vec<Path> {
     let files = futures_executor::block_on_stream(server.files.list(None));
     files.map(|file| file.unwrap().location).collect()

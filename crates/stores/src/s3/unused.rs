@@ -8,32 +8,43 @@
 use std::fmt;
 
 use bytes::Bytes;
-use futures_util::StreamExt;
+use futures_util::{StreamExt, TryStreamExt, stream};
 use meridian_protocol::records::Watermark;
-use object_store::UpdateVersion;
 use object_store::path::Path;
+use object_store::{ObjectStoreExt, UpdateVersion};
 
 use super::blob_store::S3BlobStore;
 use super::{S3Folder, unreachable, wait};
 use crate::{MANIFEST, Result, StoreError, archive};
 
-/// The live generation of a copy, as it was at one moment.
+const LISTINGS_AT_ONCE: usize = 32;
+
+/// One generation of a copy, as it was at one moment.
 pub struct UnusedCopy {
     generation: S3Folder,
     manifest: Option<(UpdateVersion, Bytes)>,
 }
 
 impl S3Folder {
-    /// The names of the folders that are directly in this one.
-    pub fn folders(&self) -> Result<Vec<String>> {
+    /// The names of the folders directly in this one that [have history](Self::has_history). Each shard
+    /// that a node has ever had leaves a folder, so many are listed at once.
+    pub fn folders_with_history(&self) -> Result<Vec<String>> {
         let found = wait(self.server.list_with_delimiter(Some(&self.path))).map_err(unreachable)?;
-        Ok(found.common_prefixes.iter().filter_map(Path::filename).map(String::from).collect())
+        let names = stream::iter(found.common_prefixes.iter().filter_map(Path::filename));
+        let look =
+            async |name: &str| Ok(self.join(name).finds_history().await?.then(|| name.into()));
+        let looks = names.map(look).buffered(LISTINGS_AT_ONCE);
+        wait(looks.try_filter_map(async |name| Ok(name)).try_collect())
     }
 
     /// Whether any archive in or below this folder has a file besides its manifest and its stamp.
     pub fn has_history(&self) -> Result<bool> {
+        wait(self.finds_history())
+    }
+
+    async fn finds_history(&self) -> Result<bool> {
         let mut files = self.server.list(Some(&self.path));
-        while let Some(file) = wait(files.next()) {
+        while let Some(file) = files.next().await {
             let path = file.map_err(unreachable)?.location;
             let inside = &path.as_ref()[self.path.as_ref().len()..];
             let mut endings = inside.match_indices('/').map(|(at, _)| &inside[at + 1..]);
@@ -44,24 +55,35 @@ impl S3Folder {
         Ok(false)
     }
 
-    /// Deletes the history in this copy's damaged generations. Call it only once a sound copy exists.
-    pub fn delete_damaged(&self) -> Result<()> {
-        for generation in 1..self.generation()? {
-            let folder = self.join(&generation.to_string());
-            if folder.has_history()? {
-                let manifest = folder.read_with_version(MANIFEST)?;
-                UnusedCopy { generation: folder, manifest }.delete()?;
-            }
-        }
-        Ok(())
+    /// Examines the generations of this copy that have been set aside, and still have history.
+    pub fn earlier_generations(&self) -> Result<Vec<UnusedCopy>> {
+        (1..self.generation()?).filter_map(|it| self.examine(it).transpose()).collect()
     }
 
     /// Examines the copy that is kept here, without taking it from anybody. `None` if its live
     /// generation has nothing to delete.
     pub fn unused_copy(&self) -> Result<Option<UnusedCopy>> {
-        let generation = self.join(&self.generation()?.to_string());
+        self.examine(self.generation()?)
+    }
+
+    fn examine(&self, generation: u64) -> Result<Option<UnusedCopy>> {
+        let generation = self.join(&generation.to_string());
         let manifest = generation.read_with_version(MANIFEST)?;
-        Ok(generation.has_history()?.then_some(UnusedCopy { generation, manifest }))
+        if generation.has_history()? {
+            return Ok(Some(UnusedCopy { generation, manifest }));
+        }
+        // A listing may leave anything out, so each object that the manifest names is asked for.
+        for path in manifest.iter().flat_map(|(_, it)| archive::files_named_by(it)) {
+            let path = Path::from_iter(generation.path.parts().chain(Path::from(path).parts()));
+            match wait(self.server.head(&path)) {
+                Err(object_store::Error::NotFound { .. }) => {}
+                Err(error) => return Err(unreachable(error)),
+                Ok(_) => {
+                    return Err(StoreError::Unreachable(format!("a listing leaves out {path}")));
+                }
+            }
+        }
+        Ok(None)
     }
 }
 

@@ -10,7 +10,7 @@ use std::ops::RangeInclusive;
 use std::sync::{Arc, Mutex, MutexGuard};
 
 use bytes::Bytes;
-use meridian_model::{FoldNumber, Index};
+use meridian_model::{Index, Position};
 use meridian_protocol::disk::{
     DiskChange, DiskIdentity, MetadataKey, RecoveredDisk, RecoveredTape, SyncId, TapeId, TapeLoad,
     TapeReader, TapeRecord,
@@ -53,7 +53,7 @@ impl SimTape {
 
 /// Everything on one disk at one moment, and the cut for which it was last purged.
 #[derive(Clone, Debug, Default)]
-pub(crate) struct DiskImage(BTreeMap<TapeId, SimTape>, DiskIdentity, FoldNumber);
+pub(crate) struct DiskImage(BTreeMap<TapeId, SimTape>, DiskIdentity, Position);
 
 impl DiskImage {
     pub(super) fn id(&self) -> u64 {
@@ -64,7 +64,7 @@ impl DiskImage {
         self.1.id = id;
     }
 
-    pub(super) fn purged(&self) -> FoldNumber {
+    pub(super) fn clean_through(&self) -> Position {
         self.2
     }
 
@@ -85,7 +85,7 @@ impl DiskImage {
             DiskChange::Put { tape, key, value } => {
                 drop(self.tape(*tape).metadata.insert(*key, value.clone()))
             }
-            DiskChange::Purge(cut) => self.2 = *cut,
+            DiskChange::Purge(through) => self.2 = *through,
         }
     }
 

@@ -10,7 +10,7 @@ use meridian_model::cluster::{Amendment, Membership, RoleName, Stage};
 use meridian_model::{Cluster, Edition, Instant, Peer, StoreKind};
 use meridian_protocol::status::Status;
 use meridian_protocol::{BootId, Input, ReplicaState};
-use meridian_steward::{Agent, AgentEffect, NodeMessage, NodeReport, RoleReport};
+use meridian_steward::{Agent, AgentEffect, Impasse, NodeMessage, NodeReport, RoleReport};
 
 use super::builds::SimBuild;
 use super::injection::DiskOrigin;
@@ -208,6 +208,9 @@ impl World {
             ..NodeReport::default()
         };
         agent.step(now, (cluster, own), Vec::from_iter(message), &mut effects);
+        if let Some(it) = agent.impasses().iter().find(|it| matches!(it, Impasse::Differs(..))) {
+            panic!("{it}");
+        }
         if agent.wake_at() != due {
             self.queue.after(agent.wake_at() - now, SimEvent::Agent(node, None));
         }

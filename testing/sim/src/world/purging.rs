@@ -8,14 +8,15 @@ use super::{Backup, SimProcess, SimRole, World};
 use crate::purges::{Secrets, secrets_in};
 
 impl World {
-    /// Returns whether the replica's disk has been purged for this cut.
-    pub(crate) fn purge_log(&mut self, replica: Peer, cut: &LogCut) -> bool {
+    /// Returns whether the replica's disk is clean through this position.
+    pub(crate) fn purge_log(&mut self, replica: Peer, through: Position, cut: &LogCut) -> bool {
         let pid = self.pid(replica);
         let SimProcess { volatile, tapes, .. } = &mut self.processes[pid];
         let Some(SimRole::Log(role)) = volatile.as_mut().map(|it| &mut it.hosted) else {
             return false;
         };
-        role.purge(cut) && tapes.image().purged() >= cut.fold
+        role.purge(through, cut);
+        tapes.image().clean_through() >= through
     }
 
     /// It starts again at once. One that is not running keeps its disk.

@@ -87,6 +87,7 @@ impl RequiredAccess {
             }
             _ if matches!(path, "/metrics" | "/admin/status" | "/admin/overview") => Self::Monitor,
             _ if path == crate::CONFIGURATION_PATH => Self::Monitor,
+            _ if path == crate::purge::REMAINS_PATH => Self::Monitor,
             // The console's files, so that it can ask for a token.
             _ if path == "/" || path.starts_with("/console/") => Self::Nothing,
             Some((health::SERVICE, _)) => Self::Nothing,

@@ -3,7 +3,7 @@
 use super::*;
 
 const SECRET: u8 = 0xa7;
-const CUT: FoldNumber = FoldNumber(5);
+const THROUGH: Position = Position(5);
 
 fn files_with_the_secret(dir: &Path) -> usize {
     let has_it = |file: &PathBuf| fs::read(file).unwrap().windows(16).any(|it| it == [SECRET; 16]);
@@ -42,9 +42,11 @@ fn spare_recycled_and_half_written_files_go_and_live_records_stay() {
     assert!(files_with_the_secret(dir.path()) >= 4);
     assert!(fs::read(log_files(dir.path()).pop().unwrap()).unwrap().contains(&SECRET));
 
-    writer.stage(DiskChange::Purge(CUT));
+    writer.stage(DiskChange::Purge(THROUGH));
+    let oldest = log_files(dir.path()).remove(0);
+    let old_bytes = fs::read(&oldest).unwrap();
     let deadline = Instant::now() + std::time::Duration::from_secs(60);
-    while reader.purged.load(Ordering::Acquire) != CUT.0 {
+    while reader.clean_through.load(Ordering::Acquire) != THROUGH.0 {
         assert!(Instant::now() < deadline, "{:?} are left", log_files(dir.path()));
         commit(&mut writer, put("kept"));
         finish_write(&mut writer, true, &DiskMetrics::default()).unwrap();
@@ -53,6 +55,13 @@ fn spare_recycled_and_half_written_files_go_and_live_records_stay() {
     assert_eq!(files_with_the_secret(dir.path()), 0);
     drop((reader, writer));
     assert_eq!(model.read_back(&open(dir.path()).0).unwrap(), model);
+    assert_eq!(clean_through(dir.path()).unwrap(), THROUGH);
+
+    // An old backup is unpacked over the folder, and the next start recycles its file.
+    fs::write(&oldest, old_bytes).unwrap();
+    assert_eq!(clean_through(dir.path()).unwrap(), Position::ZERO);
+    drop(open(dir.path()));
+    assert_eq!((oldest.exists(), clean_through(dir.path()).unwrap()), (false, Position::ZERO));
 }
 
 #[test]
@@ -61,7 +70,7 @@ fn a_purge_does_not_end_while_an_earlier_file_is_needed() {
     let (reader, mut writer) = open(dir.path());
     writer.stage(append(TapeId::Folds, 1, 3, SECRET, 1 << 20));
     writer.commit().unwrap();
-    write_once(writer, vec![DiskChange::Purge(CUT)]);
-    assert_eq!(reader.purged.load(Ordering::Acquire), 0);
+    write_once(writer, vec![DiskChange::Purge(THROUGH)]);
+    assert_eq!(reader.clean_through.load(Ordering::Acquire), 0);
     assert_eq!(open(dir.path()).0.found().unwrap()[&TapeId::Folds].last, Some(Index(3)));
 }
