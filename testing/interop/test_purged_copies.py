@@ -178,6 +178,6 @@ def test_a_restart_does_not_keep_the_old_index_from_a_purge(tmp_path: Path) -> N
         # It saves as it stops.
         node.child.terminate()
         node.child.wait()
-        command = [BINARY, "purge", "--through", "now", "--cluster", node.start().file]
+        command = [str(BINARY), "purge", "--through", "now", "--cluster", str(node.start().file)]
         done = subprocess.run(command, capture_output=True, text=True, timeout=180, check=True)
         assert "later pages" not in done.stderr

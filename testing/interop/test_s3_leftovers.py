@@ -4,14 +4,16 @@
 
 import re
 import shutil
+import subprocess
 from contextlib import ExitStack
 
 import httpx
 import pytest
 
-from harness import Cluster, Process, eventually
+from harness import BINARY, PATIENCE, Cluster, Process, eventually, state
+from known_issues import open_bug
 from servers import Proxy
-from test_backup import call
+from test_backup import call, refusal
 from test_backup_faults import fill
 from test_postgres import Small
 from test_postgres_removal import remove
@@ -93,6 +95,57 @@ def test_the_objects_of_a_node_that_was_removed_while_down_are_named(s3, own, tm
         cluster.run("node", "remove", "other")
         cluster.main.until_logged("/other has the archives of a node that was removed")
         assert kept <= objects(s3, own, "other")
+
+
+def test_the_shards_of_a_reshard_that_was_rolled_back_can_be_restored(s3, own, tmp_path):
+    url, rescued = f"s3://{s3.BUCKET}/{own}archives", tmp_path / "rescued"
+    with Cluster.alone(tmp_path / "node", "--archive", url, env=s3.env) as node:
+        before, entities = fill_and_save(node, tmp_path), state(node.client())[1]
+        node.kill()
+        shutil.copytree(node.dir, tmp_path / "earlier")
+        node.start().run("reshard", "--archive", "2")
+        eventually("they are deleted", lambda: not objects(s3, own, "archive-0"))
+        node.kill()
+        shutil.rmtree(node.dir)
+        (tmp_path / "earlier").rename(node.dir)
+        node.start().until_logged("may be the last copy of some history, so keep it", times=2)
+
+    for key in s3.list(own):
+        if found := re.search(r"/archive-([12])/1/(.*)", key):
+            path = rescued / f"archive-{int(found[1]) - 1}" / found[2]
+            path.parent.mkdir(parents=True, exist_ok=True)
+            path.write_bytes(s3.get(key))
+    restored, file = tmp_path / "restored", rescued / "cluster.toml"
+    restore = "restore", "--from", rescued, "--no-erasures", "--dir", restored / "data"
+    file.write_text(node.file.read_text())
+    assert "more shards than the 1" in refusal(*restore, "--vouch")
+    file.write_text(node.file.read_text().replace("archive = 1", "archive = 2"))
+    assert "nodes' own archives" in refusal(*restore)
+    subprocess.run([BINARY, *restore, "--vouch"], check=True)
+    with Cluster.alone(restored, attributes="") as node:
+        assert history(node.client(), "shipment/1") == before != []
+        assert state(node.client())[1] == entities
+
+
+@open_bug("rollback-finds-its-s3-archive-deleted", "its history is refused")
+def test_a_cluster_that_is_rolled_back_past_a_reshard_keeps_its_history(s3, own, tmp_path):
+    url = f"s3://{s3.BUCKET}/{own}archives"
+    with Cluster.alone(tmp_path / "node", "--archive", url, env=s3.env) as node:
+        fill_and_save(node, tmp_path)
+        # It trims the log, which could otherwise refill the archive.
+        node.client().erase("person/7")
+        node.run("purge", "--through", "now")
+        node.kill()
+        shutil.copytree(node.dir, tmp_path / "earlier")
+        node.start().run("reshard", "--archive", "2")
+        eventually("they are deleted", lambda: not objects(s3, own, "archive-1"))
+        node.kill()
+        shutil.rmtree(node.dir)
+        (tmp_path / "earlier").rename(node.dir)
+        Process.start(node).until_logged("may be the last copy of some history", times=2)
+        body = {"entity": "shipment/1", "timeout_ms": 10_000}
+        answer = httpx.post(f"{node.url()}/v1/history", json=body, timeout=PATIENCE).json()
+        assert answer.get("changes"), "its history is refused"
 
 
 def test_an_old_copy_that_has_what_the_log_has_lost_is_kept_and_named(s3, own, tmp_path):

@@ -13,6 +13,7 @@ mod erasures;
 mod gaps;
 mod ids;
 mod location;
+mod own_archives;
 mod regroup;
 mod shard;
 mod summary;
@@ -30,11 +31,16 @@ pub use writer::{Continuation, Landmark, ShardWriter};
 
 use super::date_index::DateMark;
 
+const UNVERIFIED: &str = "the backup is unverified: release 0.2.0 may have written to it, or it has lost its \
+             source.json. Back up again, or restore it with --vouch. That is safe unless 0.2.0 wrote \
+             to it, and its cluster had a retention and ran `reshard --archive`: see \"Backups of \
+             release 0.2.0\" in docs/operations/backups.md";
+
 /// A complete backup, opened for reading. All of its files are there, with the right sizes.
 pub struct Backup {
     pub summary: BackupSummary,
-    /// Release 0.2.0 may have written to it, and no operator has [vouched](Self::vouch) for it.
-    needs_vouch: bool,
+    /// Why it is restored only once an operator has [vouched](Self::vouch) for it.
+    doubt: Option<&'static str>,
     /// See [`Self::leave_out`].
     left_out: Vec<Key>,
     shards: Vec<SavedShard>,
@@ -61,9 +67,9 @@ impl Backup {
         objects.any(|object| object.first_position <= through && object.greatest_mark.is_some())
     }
 
-    /// Takes an operator's word that release 0.2.0 has not spoiled it.
+    /// Takes an operator's word that it is sound.
     pub fn vouch(&mut self) {
-        self.needs_vouch = false;
+        self.doubt = None;
     }
 
     fn open_shards(location: &Location, summary: &BackupSummary) -> Result<Vec<SavedShard>> {
@@ -78,7 +84,16 @@ impl Backup {
     fn with_summary(location: &Location, summary: BackupSummary) -> Result<Self> {
         let shards = Self::open_shards(location, &summary)?;
         let needs_vouch = summary.is_of_release_0_2_0(location)? || !summary.is_settled;
-        let mut backup = Self { needs_vouch, left_out: Vec::new(), summary, shards };
+        Self::of_shards(location, summary, shards, needs_vouch.then_some(UNVERIFIED))
+    }
+
+    fn of_shards(
+        location: &Location,
+        summary: BackupSummary,
+        shards: Vec<SavedShard>,
+        doubt: Option<&'static str>,
+    ) -> Result<Self> {
+        let mut backup = Self { doubt, left_out: Vec::new(), summary, shards };
         let (start, position) = (backup.start(), backup.summary.position);
         ensure!(
             start <= position,
@@ -144,13 +159,9 @@ impl Backup {
                  back to older disks: restore another backup, or go no further with --at {last}"
             );
         }
-        ensure!(
-            !self.needs_vouch || through == Position::ZERO,
-            "the backup is unverified: release 0.2.0 may have written to it, or it has lost its \
-             source.json. Back up again, or restore it with --vouch. That is safe unless 0.2.0 wrote \
-             to it, and its cluster had a retention and ran `reshard --archive`: see \"Backups of \
-             release 0.2.0\" in docs/operations/backups.md"
-        );
+        if let Some(doubt) = self.doubt.filter(|_| through > Position::ZERO) {
+            bail!(doubt);
+        }
         let gaps = self.gaps(through.max(Position(1)))?;
         let lead = gaps.first().filter(|gap| gap.start == Position(1));
         let entry_after = |end: Position| Timeline::floor_under(end.next()).next();

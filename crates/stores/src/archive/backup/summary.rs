@@ -15,7 +15,7 @@ use crate::MANIFEST;
 use crate::archive::FORMAT;
 
 const FILE: &str = "backup.json";
-const FORMAT_OF_EDITION_3: u8 = 8;
+pub(super) const FORMAT_OF_EDITION_3: u8 = 8;
 pub(super) const SOURCE_FILE: &str = "source.json";
 
 /// What all the runs into one folder have in common.

@@ -14,6 +14,8 @@ use anyhow::{Context, Result, ensure};
 use meridian_model::{Attributes, Buckets, ClusterId, Key, Name, Position, codec};
 use serde::{Deserialize, Serialize};
 
+use super::own_archives::{self, folder_of};
+use super::summary::FORMAT_OF_EDITION_3;
 use super::{Backup, BackupSummary, Location, SavedShard};
 use crate::MANIFEST;
 use crate::archive::file::FileRef;
@@ -34,6 +36,11 @@ struct OldClusterFile {
 #[derive(Deserialize)]
 struct OldShardCounts {
     archive: std::num::NonZeroU16,
+}
+
+#[derive(Deserialize)]
+struct AnyManifest {
+    format: u8,
 }
 
 /// Every field is here, since the checksum covers them all.
@@ -79,8 +86,29 @@ pub(super) fn open(location: &Location) -> Result<Option<Backup>> {
     let OldClusterFile { id: cluster, shards, attributes } =
         toml::from_slice(&text).with_context(|| format!("{location}/{CLUSTER_FILE}"))?;
     let count = shards.archive.get();
+    let first = folder_of(location, 0);
+    let json = first.read(MANIFEST)?.with_context(|| format!("{first} has no {MANIFEST}"))?;
+    let AnyManifest { format } = serde_json::from_slice(&json).context(MANIFEST)?;
+    let summary = BackupSummary {
+        purged_through: Position::ZERO,
+        cluster,
+        log: None,
+        position: Position::ZERO,
+        time: None,
+        shards: count,
+        attributes,
+        mixed_after: None,
+        is_verified: true,
+        is_settled: true,
+        is_before_edition_3: format < FORMAT_OF_EDITION_3,
+        restored_from: None,
+        caveats: Default::default(),
+    };
+    if format > *FORMATS.end() {
+        return own_archives::open(location, summary).map(Some);
+    }
     let open = |nth| {
-        let location = location.join(&format!("archive-{nth}"));
+        let location = folder_of(location, nth);
         open_shard(&location, Buckets::part(nth, count)).with_context(|| location.to_string())
     };
     let shards: Vec<_> = (0..count).map(open).collect::<Result<_>>()?;
@@ -91,32 +119,14 @@ pub(super) fn open(location: &Location) -> Result<Option<Backup>> {
         "the archives in {location} end at different positions: run their cluster for a minute with \
          no writes, stop it, and copy them again"
     );
-    let summary = BackupSummary {
-        purged_through: Position::ZERO,
-        cluster,
-        log: None,
-        position,
-        time: None,
-        shards: count,
-        attributes,
-        mixed_after: None,
-        is_verified: true,
-        is_settled: true,
-        is_before_edition_3: true,
-        restored_from: None,
-        caveats: Default::default(),
-    };
-    Ok(Some(Backup { summary, needs_vouch: false, left_out: Vec::new(), shards }))
+    let summary = BackupSummary { position, ..summary };
+    Ok(Some(Backup { summary, doubt: None, left_out: Vec::new(), shards }))
 }
 
 fn open_shard(location: &Location, buckets: Buckets) -> Result<SavedShard> {
     let json = location.read(MANIFEST)?.with_context(|| format!("it has no {MANIFEST}"))?;
     let mut manifest: OldManifest = serde_json::from_slice(&json).context(MANIFEST)?;
-    ensure!(
-        FORMATS.contains(&manifest.format),
-        "it is a node's own archive, of version {}, and no backup: make one with `meridian backup`",
-        manifest.format
-    );
+    ensure!(FORMATS.contains(&manifest.format), "it is of version {}", manifest.format);
     let claimed = std::mem::take(&mut manifest.checksum);
     let is_intact = crc32c::crc32c(&codec::encode(&manifest)) == claimed;
     ensure!(is_intact, "{MANIFEST}: its checksum does not match");
