@@ -201,8 +201,10 @@ pub(crate) fn handshakes() -> io::Result<Handle> {
 
 /// The same for clients, at a lower priority. A call that handshakes make late costs its caller another.
 pub(crate) fn client_handshakes() -> io::Result<Handle> {
+    /// A tenth of a core that a role keeps busy. With a quarter, a burst of HTTP callers still collapsed.
+    const NICENESS: i32 = 10;
     let thread = handshakes()?;
-    thread.spawn(async { lower_priority() });
+    thread.spawn(async { add_niceness(NICENESS) });
     Ok(thread)
 }
 
@@ -212,12 +214,17 @@ pub(crate) fn background_runtime() -> io::Result<Runtime> {
     Builder::new_current_thread().thread_name("background").on_thread_start(lower_priority).build()
 }
 
-/// Lowers this thread's priority below the roles'. Only Linux has a priority for each thread.
+/// Lowers this thread's priority below the roles'.
 pub fn lower_priority() {
     /// A third of the usual share of a busy core. Any less, and a busy machine would starve stores.
     const NICENESS: i32 = 5;
+    add_niceness(NICENESS);
+}
+
+/// Only Linux has a priority for each thread.
+fn add_niceness(niceness: i32) {
     if cfg!(target_os = "linux") {
-        let _ = rustix::process::nice(NICENESS);
+        let _ = rustix::process::nice(niceness);
     }
 }
 

@@ -5,6 +5,7 @@
 //!
 //! A handshake's first step is the costly one, and is wasted if its caller gives up before the last. So those
 //! that have begun go first, and then the newest: in a long queue, the oldest caller is about to leave.
+//! That is the order within each address, and among the addresses too.
 
 use std::collections::VecDeque;
 use std::hash::BuildHasher;
@@ -24,9 +25,13 @@ use crate::lock;
 
 /// Addresses are hashed to this many queues.
 const QUEUES: usize = 4_096;
+/// Among addresses, one turn in this many goes to the oldest, so that a few that flood cannot starve another.
+const OLDEST_EVERY: u64 = 4;
 
 pub(crate) struct HandshakeQueues {
     queues: Box<[Mutex<Queue>]>,
+    /// The heads of those.
+    heads: Mutex<Queue>,
 }
 
 /// Each step in it is notified when its turn comes. One that is dropped before that stays, and is passed over.
@@ -35,15 +40,22 @@ struct Queue {
     running: Option<Arc<Notify>>,
     begun: VecDeque<Arc<Notify>>,
     new: VecDeque<Arc<Notify>>,
+    /// How many turns it has given, if some go to the oldest.
+    turns: Option<u64>,
 }
 
 impl Queue {
     fn run_next(&mut self) {
         let is_dropped = |step: &Arc<Notify>| Arc::strong_count(step) == 1;
         while self.new.pop_front_if(|it| is_dropped(it)).is_some() {}
-        let mut waiting =
-            std::iter::from_fn(|| self.begun.pop_front().or_else(|| self.new.pop_back()));
-        self.running = waiting.find(|it| !is_dropped(it)).inspect(|it| it.notify_one());
+        let is_oldests = self.turns.is_some_and(|it| (it + 1).is_multiple_of(OLDEST_EVERY));
+        let oldest = self.new.pop_front_if(|_| is_oldests);
+        let others = std::iter::from_fn(|| self.begun.pop_front().or_else(|| self.new.pop_back()));
+        self.running = oldest.into_iter().chain(others).find(|it| !is_dropped(it));
+        if let Some(step) = &self.running {
+            step.notify_one();
+            self.turns = self.turns.map(|it| it + 1);
+        }
     }
 }
 
@@ -96,7 +108,8 @@ impl Wake for Readiness {
 
 impl Default for HandshakeQueues {
     fn default() -> Self {
-        Self { queues: (0..QUEUES).map(|_| Mutex::default()).collect() }
+        let heads = Mutex::new(Queue { turns: Some(0), ..Queue::default() });
+        Self { queues: (0..QUEUES).map(|_| Mutex::default()).collect(), heads }
     }
 }
 
@@ -128,12 +141,14 @@ impl HandshakeQueues {
         let waker = Waker::from(Arc::clone(&ready));
         let mut has_begun = false;
         loop {
-            let turn = Place::at_head_of(queue, std::mem::replace(&mut has_begun, true)).await;
+            let of_address = Place::at_head_of(queue, has_begun).await;
+            let turn = Place::at_head_of(&self.heads, has_begun).await;
             tokio::task::yield_now().await;
             if let Poll::Ready(done) = work.as_mut().poll(&mut Context::from_waker(&waker)) {
                 return done;
             }
-            drop(turn);
+            drop((turn, of_address));
+            has_begun = true;
             ready.0.notified().await;
         }
     }
@@ -165,5 +180,14 @@ mod tests {
         join_all((0..5).map(|caller| queues.run(None, handshake(caller)))).await;
         // Each has its reply while the next takes its first step.
         assert_eq!(*lock(&steps), [0, 4, 0, 4, 3, 2, 3, 2, 1, 1]);
+    }
+
+    #[tokio::test]
+    async fn among_addresses_the_newest_goes_first_but_every_fourth_turn_is_the_oldests() {
+        let (queues, steps) = (HandshakeQueues::default(), Mutex::new(Vec::new()));
+        let address = |caller| Some(std::net::IpAddr::from([127, 0, 0, caller]).into());
+        let handshake = async |caller| lock(&steps).push(caller);
+        join_all((0..10).map(|caller| queues.run(address(caller), handshake(caller)))).await;
+        assert_eq!(*lock(&steps), [0, 9, 8, 1, 7, 6, 5, 2, 4, 3]);
     }
 }
