@@ -22,3 +22,7 @@ Doubling after each slow dial would have taken 75 s, and not 5, to find that a r
 
 - The time doubles after every third slow dial. So nothing changes for a region of three gateways, or for a client that meets three paused ones.
 - In the first round, a dial that had the time of four counts as four failures. So a region is down after 200 ms for each of its gateways, as before.
+
+With all of it, case A was served in full in the first second after the pause, in two runs of two, and made about 12,000 dials where it had made 84,500. Case B was not run again.
+
+Those clients had one address. So that the order holds for many, it is applied among addresses too. There every fourth turn goes to the oldest, or two addresses that flood could keep a third from ever being the newest.
