@@ -23,6 +23,6 @@ Three faults can be seen only from Kafka: [brokers that lose commits](bugs/kafka
 | A producer's interceptor, or an extension of the worker | The user must configure either, and a connector cannot. |
 | **The admin client of the task's store of offsets** | It needs no setting, and always reaches the right cluster. It is behind three private fields. |
 
-Those fields are the same in Connect 4.1.2, 4.2.2, 4.3.2 and 4.4.0, by `javap`; only 4.2.2 was run. A worker that lacks them gets a warning and no check, since refusing it would stop every connector at an upgrade of Connect. `test_kafka.py` fails if the tested release lacks them.
+Those fields are the same in Connect 4.1.2, 4.2.2, 4.3.2 and 4.4.0, by `javap`; workers of 4.1.2 and 4.2.2 were run, and each refused a real broker of 4.4.0. A worker that lacks them gets a warning and no check, since refusing it would stop every connector at an upgrade of Connect. `test_kafka.py` fails if the tested release lacks them.
 
 Each task sends one small request to each broker, and three more, every ten seconds.
