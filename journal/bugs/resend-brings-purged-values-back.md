@@ -7,13 +7,14 @@ An independent test of the admitted faults resent a transaction whose id had bee
 Only the certifier knows what becomes of an id, so a proposal was logged whole before anybody looked.
 
 ## Fix
-The hub that takes a proposal empties it if its stamp or its pre-read is from before the purge, and gives it a deadline that has passed. The certifier looks at the id first, so the answer is the first outcome, `too_old` or `expired`.
+The hub that takes a proposal empties it, and gives it a deadline that has passed, if its pre-read is from before the purge, or if its stamp is and it can no longer run. The certifier looks at the id first, so the answer is the first outcome, `too_old` or `expired`.
 
 The report advised doing this in the gateway. That would miss a proposal that had already left it.
+We first emptied every proposal with such a stamp, as the report also advised. But a library uses a stamp for a minute, and a small cluster is purged in less, so an idle client's next transaction would have expired.
 
 ## Test
 [`test_purged_copies.py`](../../testing/interop/test_purged_copies.py): `test_a_resend_from_before_a_purge_logs_no_value`. The simulator's purges resend requests too. No test delays a proposal on its link for the length of a purge.
 
 ## Cost
-A transaction that is first sent with a stamp from before the purge's position expires. An id with no stamp cannot be told from a new one, so its values are logged.
+An id with no stamp cannot be told from a new one, so its values are logged.
 In a cluster that has been purged, the sequencer's leader parses each proposal three times on its way into a block, where it did so twice.

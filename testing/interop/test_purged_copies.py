@@ -78,7 +78,7 @@ def test_a_resend_from_before_a_purge_logs_no_value(tmp_path: Path) -> None:
         id = {"client": "clerk", "sequence": sequence, "stamp": stamp} | more
         return post(node, "transact", writes=[{"entity": "person/7", "set": {"v": value}}], id=id)
 
-    erased = Secret()
+    erased, fresh = Secret(), Secret()
     with Cluster.alone(tmp_path) as node:
         stamp = post(node, "stamp")["stamp"]
         send(1, erased.value)
@@ -87,10 +87,10 @@ def test_a_resend_from_before_a_purge_logs_no_value(tmp_path: Path) -> None:
         node.run("purge", "--through", "now")
         assert send(1, erased.value)["error"]["code"] == "too_old"
         assert send(2, erased.value, settled_below=2)["position"] == remembered
-        assert send(3, erased.value)["outcome"] == "expired"
+        # An idle client's stamp may be as old.
+        assert send(3, fresh.value)["outcome"] == "committed"
+        eventually("the log has been written that far", lambda: fresh.files_in(node.dir / "hub"))
         assert erased.files_in(node.dir) == set()
-        stamp = post(node, "stamp")["stamp"]
-        assert send(4, "new")["outcome"] == "committed"
 
 
 def test_a_purge_names_the_objects_of_a_set_that_the_log_has_lost(

@@ -11,6 +11,7 @@ use std::time::Duration;
 use meridian_flow::Grant;
 use meridian_model::api::{IdempotencyKey, PendingValue};
 use meridian_model::{Cluster, HistoryLength, Instant, Peer};
+use meridian_protocol::flat::PackedProposal;
 use meridian_protocol::records::{Proposal, ReplyTo};
 use meridian_protocol::status::{DedupStatus, Hotspot};
 use meridian_protocol::turns::TurnRequest;
@@ -131,28 +132,28 @@ impl StageSlot {
         self.home.as_mut().is_some_and(|stage| stage.answer_resend(caller, idempotency_key))
     }
 
-    /// Returns the submissions that need not wait for the stage.
-    pub(super) fn hold_claims(
+    /// Keeps the proposals that `need_stage` until that is home, and returns the other submissions.
+    pub(super) fn hold(
         &mut self,
-        from: Peer,
-        premise: Premise,
+        (from, premise): (Peer, Premise),
         mut submissions: Vec<Submission>,
+        need_stage: impl Fn(&PackedProposal) -> bool,
     ) -> Vec<Submission> {
         let (held, budget) = &mut self.held;
         let must_wait = |submission: &mut Submission| match submission {
-            Submission::Proposal(proposal) if proposal.caller.turn_claim.is_some() => {
+            Submission::Proposal(proposal) if need_stage(proposal) => {
                 *budget += u64::from(proposal.budget) + Proposal::FREE_BYTES as u64;
                 *budget <= MOST_HELD_BUDGET
             }
             _ => false,
         };
-        let claims = Vec::from_iter(submissions.extract_if(.., must_wait));
-        held.extend((!claims.is_empty()).then_some((from, Message::Submit(premise, claims))));
+        let waiting = Vec::from_iter(submissions.extract_if(.., must_wait));
+        held.extend((!waiting.is_empty()).then_some((from, Message::Submit(premise, waiting))));
         submissions
     }
 
-    /// What was [held](Self::hold_claims), once the stage is home.
-    pub(super) fn release_claims(&mut self) -> Vec<(Peer, Message)> {
+    /// What was [held](Self::hold), once the stage is home.
+    pub(super) fn release_held(&mut self) -> Vec<(Peer, Message)> {
         if self.home.is_some() { std::mem::take(&mut self.held).0 } else { Vec::new() }
     }
 

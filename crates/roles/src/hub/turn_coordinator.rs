@@ -23,7 +23,9 @@ impl Hub {
             return submissions;
         }
         let Some(stage) = &mut self.stage.home else {
-            return self.stage.hold_claims(from, premise, submissions);
+            return self
+                .stage
+                .hold((from, premise), submissions, |it| it.caller.turn_claim.is_some());
         };
         let has_claim = |it: &mut Submission| matches!(it, Submission::Proposal(it) if it.caller.turn_claim.is_some());
         for submission in submissions.extract_if(.., has_claim) {
