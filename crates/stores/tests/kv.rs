@@ -1,5 +1,6 @@
 //! What the key-value store must do beyond the contract: stay small, stay quick, detect corruption.
 
+mod piles;
 mod queues;
 
 use std::fs;

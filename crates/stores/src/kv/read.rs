@@ -6,7 +6,7 @@ use std::ops::{ControlFlow, Range};
 
 use meridian_model::query::{CellRef, DigestFloors, KeyFilter, QueryBudget};
 use meridian_model::{Attributes, Key, Name, Position, Selection, limits};
-use meridian_storage::engine::{KeyBuf, LookupLimits, Rows, Slice, prefix_end};
+use meridian_storage::engine::{Engine, KeyBuf, LookupLimits, Rows, Slice, prefix_end};
 
 use super::answers::{self, CellSink, DigestBuilder, ScanBuilder, SelectedNames};
 use super::merge::RowMerger;
@@ -122,7 +122,7 @@ impl Kv {
     }
 
     fn walk_attributes<'a>(
-        &self,
+        &'a self,
         view: &'a QueryView<'_>,
         split: SplitId,
         after: Option<&Name>,
@@ -130,7 +130,7 @@ impl Kv {
         view.meter.spend(RANGE_WORK)?;
         let first = split.attribute_key("");
         let start = after.map_or(first.clone(), |it| split.attribute_key(&format!("{it}\0")));
-        EntityIterator::new(self.engine.range(&start, &prefix_end(&first)), view)
+        EntityIterator::seeking(&*self.engine, (&start, &prefix_end(&first)), view)
     }
 
     pub(super) fn scan(
@@ -141,7 +141,7 @@ impl Kv {
         mut page: ScanBuilder<'_>,
     ) -> AnswerResult {
         let keys = keys_for(filter, after, after_attribute.is_some());
-        let open = |start: &[u8]| EntityIterator::new(self.engine.range(start, &keys.end), view);
+        let open = |start: &[u8]| EntityIterator::seeking(&*self.engine, (start, &keys.end), view);
         let (mut walk, mut removed, mut survey) = (open(&keys.start)?, 0, None);
         let matches = |key: &[u8]| row::entity_of(key).map_or(true, |it| filter.matches(&it));
         while let Some(key) = walk.next_key(matches)? {
@@ -255,6 +255,14 @@ pub(super) struct EntityIterator<'a> {
     newest: Position,
     /// The number of rows read so far.
     passed: u64,
+    source: Option<RowSource<'a>>,
+}
+
+/// Where an iterator opens its rows again, to seek past a key's older versions.
+struct RowSource<'a> {
+    engine: &'a dyn Engine,
+    end: KeyBuf,
+    view: &'a QueryView<'a>,
 }
 
 impl<'a> EntityIterator<'a> {
@@ -264,9 +272,31 @@ impl<'a> EntityIterator<'a> {
         Ok(Self::over(rows, view.at, view.meter))
     }
 
+    /// Reads no more of a key's older versions than a seek past them costs.
+    fn seeking(
+        engine: &'a dyn Engine,
+        (start, end): (&[u8], &[u8]),
+        view: &'a QueryView<'_>,
+    ) -> AnswerResult<Self> {
+        let source = Some(RowSource { engine, end: KeyBuf::from_slice(end), view });
+        Ok(Self { source, ..Self::new(engine.range(start, end), view)? })
+    }
+
     pub(super) fn over(rows: Rows, at: Position, meter: &'a QueryMeter) -> Self {
-        let (merge, newest, passed) = Default::default();
-        Self { rows: rows.peekable(), at, meter, merge, newest, passed }
+        let (merge, newest, passed, source) = Default::default();
+        Self { rows: rows.peekable(), at, meter, merge, newest, passed, source }
+    }
+
+    /// Goes on from a new snapshot. Once the horizon has passed its position, only the old one will do.
+    fn seek_past(&mut self, key: &[u8]) -> AnswerResult<()> {
+        let Some(RowSource { engine, end, view }) = &self.source else { return Ok(()) };
+        self.meter.spend(REOPEN_WORK)?;
+        let rows = engine.range(&[key, &[0]].concat(), end);
+        match view.check(self.at) {
+            Ok(_) => self.rows = rows.peekable(),
+            Err(_) => self.source = None,
+        }
+        Ok(())
     }
 
     /// Whether the key that was last returned has nothing for a scan to list, and no later row.
@@ -293,11 +323,18 @@ impl<'a> EntityIterator<'a> {
         self.newest = first.version;
         let is_wanted = wanted(&key);
         self.merge.clear();
+        let mut wasted = 0;
         while let Some(row) = self.rows.next_if(|row| !row.as_ref().is_ok_and(|it| it.key != key)) {
             let row = row?;
             self.passed += 1;
-            self.meter.spend(ITEM_WORK + row.value.len())?;
-            if is_wanted && row.version <= self.at && self.merge.wants_more() {
+            let work = ITEM_WORK + row.value.len();
+            self.meter.spend(work)?;
+            if !is_wanted || !self.merge.wants_more() {
+                wasted += work;
+                if wasted > REOPEN_WORK {
+                    self.seek_past(&key)?;
+                }
+            } else if row.version <= self.at {
                 self.merge.add(row.version, &row.value, |_| true)?;
             }
         }
