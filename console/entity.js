@@ -35,8 +35,10 @@ export async function inspect(entity, snapshot, overview) {
     return display(h('p.empty.bad', error.message));
   }
 
+  subject.history = replay(subject);
   const answers = STORES.map(() => ({ tone: '', verdict: 'asking' }));
-  const draw = () => display(note?.cloneNode(true), h('div.views',
+  const age = `Looked up at ${shortly(new Date().toISOString())}.`;
+  const draw = () => display(h('p.note', age), note?.cloneNode(true), h('div.views',
     view('kv', 'Key-value', keyValue(subject)),
     STORES.map(([kind, name], nth) => view(kind, name, answers[nth]))));
   draw();
@@ -86,33 +88,42 @@ async function index({ entity, at, state, attributes }) {
     list(text ? [...where, ['with the words', text]] : where));
 }
 
-async function archive({ entity, at, state, isWanted }) {
+/** Applies the entity's history, and keeps its newest changes, each with the names for which it `lost`. */
+async function replay({ entity, at, isWanted }) {
   const replayed = new Map();
   // A write with an `as_of` may have lost to one that is past the retention, unless a later one cleared its mark.
   const known = new Set();
   let [items, first, count, knowsAll] = [[], undefined, 0, false];
   await pages('v1/history', { entity, at }, ({ changes }) => {
     first ??= changes[0];
-    for (const { set, remove, as_of, set_as_of } of changes) {
+    for (const change of changes) {
+      const { set, remove, as_of, set_as_of } = change;
+      change.lost = [];
       if (remove) replayed.clear();
       knowsAll ||= remove || !first.forgotten;
       for (const [name, value] of Object.entries(set ?? {})) {
         if (!as_of) known.add(name);
-        if (!loses(as_of, replayed.get(name))) replayed.set(name, { value, as_of: as_of ?? set_as_of });
+        if (loses(as_of, replayed.get(name))) change.lost.push(name);
+        else replayed.set(name, { value, as_of: as_of ?? set_as_of });
       }
     }
     [items, count] = [items.concat(changes).slice(-KEPT_CHANGES), count + changes.length];
     return isWanted();
   });
+  return { replayed, known, knowsAll, items, first, count };
+}
+
+async function archive({ entity, state, history }) {
+  const { replayed, known, knowsAll, items, first, count } = await history;
   if (count === 0) return unasked('It had not been written by this position.');
   const isImported = items[0].position === 1 && await wasImported(entity);
-  const rows = items.toReversed().map(({ position, time, origin, set, remove, erased, forgotten, as_of, set_as_of }) =>
+  const rows = items.toReversed().map(({ position, time, origin, set, remove, erased, forgotten, as_of, set_as_of, lost }) =>
     h('li',
       h('button.link', { 'data-entity': entity, 'data-at': position, title: 'See it as it was then' },
         exactly(position)),
       h('span', [position === 1 && isImported && 'imported', forgotten && 'history through here is past the retention',
         remove && (erased ? 'erased, with its history before this' : 'removed'),
-        as_of && `as of ${as_of}`, set_as_of && `set as of ${set_as_of}`].filter(Boolean).join(', ')),
+        as_of && `as of ${as_of}`, set_as_of && `set as of ${set_as_of}`, lostText(lost)].filter(Boolean).join(', ')),
       list(Object.entries(set ?? {})),
       time && h('time', { datetime: time, title: time }, `${shortly(time)}, from ${origin}`)));
   const older = rows.splice(SHOWN_CHANGES);
@@ -135,23 +146,32 @@ async function archive({ entity, at, state, isWanted }) {
 /** Whether a write with this `as_of`, if it has one, leaves a cell as it is. */
 const loses = (asOf, cell) => asOf < cell?.as_of;
 
+const lostText = (names) => names.length > 0 && `lost to a later as_of, and did not change ${names.join(', ')}`;
+
 /** A log with no import may have a write at position 1. Only what was imported has version 0. */
 async function wasImported(entity) {
   const { entities } = await call('v1/read', { entities: [entity], at: 1 });
   return Object.values(entities[entity]).some(({ version }) => version === 0);
 }
 
-async function stream({ entity, state }) {
-  const newest = Math.max(0, ...Object.values(state).map(({ version }) => version));
-  if (newest === 0) return unasked('It has not been set since the log began.');
+async function stream({ entity, state, history }) {
+  // A removal leaves no version, so only the archive knows its position. The stream has no event for an import.
+  const last = await history.then(({ items }) => items.at(-1), () => undefined);
+  const logged = last?.position > 1 && !last.forgotten ? last.position : 0;
+  const newest = Math.max(logged, ...Object.values(state).map(({ version }) => version));
+  if (newest === 0) return unasked('It has no attribute that was set since the log began.');
   const event = await firstEntry({ entity, after: newest - 1, marks: true }, newest);
   if (!event) return checked(false, h('p.note', `There is no event at ${exactly(newest)}.`));
   const set = event.writes.flatMap((write) => Object.entries(write.set ?? {}).map((pair) => [...pair, write.as_of]));
   // A later event may have removed some of them, which leaves no version to tell by.
   const agrees = set.every(([name, value, asOf]) =>
     !Object.hasOwn(state, name) || loses(asOf, state[name]) || holds(state, name, value));
+  const removal = event.writes.find((write) => write.remove);
+  const deed = removal && set.length === 0 ? (removal.erased ? 'erased' : 'removed') : 'last written';
+  const lost = lostText(set.filter(([name, , asOf]) => loses(asOf, state[name])).map(([name]) => name));
   return checked(agrees,
-    h('p.note', `It was last set at ${exactly(newest)}${event.time ? `, ${shortly(event.time)}` : ''}, from ${event.origin}`),
+    h('p.note', `It was ${deed} at ${exactly(newest)}${event.time ? `, ${shortly(event.time)}` : ''}, from ${event.origin}`),
+    lost && h('p.note', `That write ${lost}`),
     list(set));
 }
 

@@ -71,11 +71,13 @@ function askForToken(error) {
 function loseContact(error) {
   const others = (overview?.regions ?? []).flatMap((region) => region.gateways)
     .filter(({ name }) => name !== overview.served_by);
+  const unanswered = error.cause?.name === 'TimeoutError' ? 'it is silent' : 'it cannot be reached';
+  const reason = error.cause ? unanswered : error.message;
   main.classList.add('stale');
   element('lost').hidden = false;
   show('verdict', h('span.pill.bad', 'No contact'));
   show('lost',
-    h('b', `${overview?.served_by ?? 'This node'} does not answer`), ` (${(error.cause ?? error).message}). Still trying.`,
+    h('b', `${overview?.served_by ?? 'This node'} does not answer`), ` (${reason}). Still trying.`,
     others.length > 0 && [' The console is also at', others.map(({ name, url }) => h('a', { href: url }, name))]);
 }
 
@@ -137,6 +139,13 @@ element('sign-in').addEventListener('submit', (event) => {
   keepToken(event.target.elements.token.value);
   event.target.reset();
   event.target.hidden = true;
+});
+
+// A hidden page asks for nothing, so what it shows grows old.
+document.addEventListener('visibilitychange', () => {
+  if (!element('sign-in').hidden) return;
+  main.classList.add('stale');
+  show('verdict', h('span.pill', 'Connecting'));
 });
 
 element('charts').addEventListener('pointermove', followPointer);

@@ -117,7 +117,7 @@ const fitted = (text) => h('b.fitted', { style: `--length: ${text.length}` }, te
 const tail = (position) => (position < 1e7 ? exactly(position) : `…${exactly(position).slice(-7)}`);
 
 function lagText(behind) {
-  if (behind === null) return NOTHING;
+  if (behind === null) return 'lag unknown';
   return behind === 0 ? 'caught up' : `${roughly(behind)} behind`;
 }
 
@@ -126,7 +126,7 @@ function merger({ regions, position, entries_per_s, merger_leader }) {
   return h(`div.merger.${merger_leader ? '' : 'warn'}`, { style },
     h('span', 'global position'),
     fitted(exactly(position)),
-    h('span', `${roughly(entries_per_s)} a second`),
+    h('span', position === null ? 'is not known here' : `${roughly(entries_per_s)} a second`),
     h('small', merger_leader ? `led by ${merger_leader}` : 'no leader known'));
 }
 

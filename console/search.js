@@ -9,6 +9,8 @@ import { stalenessNote } from './panels.js';
 
 const PAGE = 50;
 const BOUNDS = [['at_least', 'at least'], ['at_most', 'at most']];
+const LOOKS_LIKE_A_NUMBER = /^-?\d[\d,]*(\.\d+)?$/;
+const TAG = /<\/?[a-z][^<>]*>/gi;
 
 /** Counts searches, so that a slow answer cannot replace a later one's. */
 let searches = 0;
@@ -20,11 +22,10 @@ export function showSearchFields({ attributes: { indexed, text, ordered = [] } }
   const terms = new Map(fields().map(({ ariaLabel, value }) => [ariaLabel, value]));
   const focused = document.activeElement?.ariaLabel;
   show('conditions',
-    indexed.map((name) =>
-      h('input', { 'data-attribute': name, 'aria-label': `Search by ${name}`, placeholder: name, spellcheck: 'false' })),
-    text.length > 0 && h('input', { 'aria-label': 'Search by words', placeholder: `words in ${text.join(', ')}` }),
-    ordered.map((name) => BOUNDS.map(([bound, words]) =>
-      h('input', { 'data-attribute': name, 'data-bound': bound, 'aria-label': `${name} ${words}`, placeholder: `${name} ${words}` }))),
+    indexed.map((name) => labelled(name, { 'data-attribute': name, 'aria-label': `Search by ${name}`, spellcheck: 'false' })),
+    text.length > 0 && labelled(`words in ${text.join(', ')}`, { 'aria-label': 'Search by words' }),
+    ordered.map((name) => h('span.range', BOUNDS.map(([bound, words]) =>
+      labelled(`${name} ${words}`, { 'data-attribute': name, 'data-bound': bound, 'aria-label': `${name} ${words}` })))),
     ordered.length > 0 && h('select', { 'aria-label': 'Sort' }, h('option', { value: '' }, 'unsorted'),
       ordered.map((attribute) => [false, true].map((descending) =>
         h('option', { value: JSON.stringify({ attribute, descending }) }, `${attribute}, ${descending ? 'falling' : 'rising'}`)))),
@@ -37,25 +38,42 @@ export function showSearchFields({ attributes: { indexed, text, ordered = [] } }
   }
 }
 
+/**
+ * @param {string} label
+ * @param {object} attributes
+ */
+const labelled = (label, attributes) => h('label', h('small.note', label), h('input', attributes));
+
 const fields = () => /** @type {HTMLInputElement[]} */ ([...document.querySelectorAll('#conditions :is(input, select)')]);
 
 export function search() {
   const [conditions, request] = [new Map(), { text: '', sort: undefined, limit: PAGE }];
   const shown = new Set();
-  for (const { dataset: { attribute, bound }, value, localName } of fields().filter(({ value }) => value !== '')) {
+  const filled = fields().filter(({ value }) => value.trim() !== '');
+  if (filled.length === 0) return refuse('Fill in a field.');
+  for (const { dataset: { attribute, bound }, value: spaced, localName } of filled) {
+    const value = spaced.trim();
+    if (bound && LOOKS_LIKE_A_NUMBER.test(value) && typed(value) === value) {
+      return refuse(`Write ${value} without commas or leading zeros, or in quotes to compare it as text.`);
+    }
     if (localName === 'select') request.sort = JSON.parse(value);
     else if (attribute === undefined) request.text = value;
     else conditions.set(attribute, { ...conditions.get(attribute), [bound ?? 'equals']: typed(value) });
     if (bound || localName === 'select') shown.add(attribute ?? JSON.parse(value).attribute);
   }
-  if (/[<>]=?\s*-?\d/.test(request.text)) {
-    searches += 1;
-    return show('hits', h('p.bad', 'Words cannot be compared. Each ordered attribute has fields for its range: see meridian index add.'));
+  if (/[<>]=?\s*-?\d/.test(request.text.replace(TAG, ' '))) {
+    return refuse('Words cannot be compared. Each ordered attribute has fields for its range: see meridian index add.');
   }
   const where = Object.fromEntries([...conditions].map(([name, { equals, ...range }]) =>
     [name, Object.keys(range).length === 0 ? equals : { ...range, any_of: equals === undefined ? undefined : [equals] }]));
   show('hits', h('p.note', 'Asking…'));
   fetchPage({ ...request, where, text: request.text || undefined, attributes: shown.size > 0 ? [...shown] : undefined }, null);
+}
+
+/** @param {string} reason */
+function refuse(reason) {
+  searches += 1;
+  show('hits', h('p.bad', reason));
 }
 
 /**

@@ -17,6 +17,7 @@ const UNDECIDED: &str = "If nothing else here explains it, look at the links bet
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub(crate) enum Cause {
     NotBootstrapped,
+    SkippedRelease,
     Diverged,
     NoCopyLeft,
     Destroyed,
@@ -234,6 +235,13 @@ impl Cause {
                 "The cluster has not been bootstrapped",
                 "If it is new, run `meridian init --found`, again if that was interrupted.",
                 "bringing-up-a-secured-cluster",
+            ),
+            Self::SkippedRelease => remedy(
+                "A release was skipped on {who}",
+                "The network is not at fault. Put the earlier binary back there, and upgrade one \
+                 release at a time, with `meridian upgrade finish` after each. Or stop every node, \
+                 and start them all with the new binary.",
+                "upgrading",
             ),
             Self::Diverged => remedy(
                 "The global log on {who} differs from other copies, in its entries or its verdicts, \
@@ -515,6 +523,7 @@ mod tests {
             [Silent, FullDisk, OverBudget, Leaderless, UndecidedTransactions, UndecidedWrites];
         let mild = [OtherRoles, Stuck, Backlog, Held, Recovering, Lagging, IdsFull, Certificate];
         for cause in severe.into_iter().chain(stalls).chain(mild).chain([
+            SkippedRelease,
             Damaged,
             Isolated,
             NoCopyLeft,

@@ -8,7 +8,7 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use meridian_model::cluster::RoleName;
-use meridian_model::{Cluster, Peer, Position};
+use meridian_model::{Cluster, Peer, Position, Region};
 use meridian_protocol::status::{Status, Undecided};
 use meridian_protocol::{RegionHealth, Trouble};
 
@@ -127,11 +127,20 @@ impl ClusterStatus {
         }
     }
 
+    /// Whether the region's work waits behind a backlog that the merger's leader is folding. The
+    /// leader also lists a region that has stalled, but has none of its blocks ready.
+    fn is_merging(&self, region: Region) -> bool {
+        let hubs = self.cluster.regions().flat_map(|it| self.hubs(it));
+        self.foremost_hub(region).is_some_and(|hub| hub.health == RegionHealth::Behind)
+            && hubs.flat_map(|hub| &hub.merges).any(|it| it.region == region && it.ready_blocks > 0)
+    }
+
     fn stall(&self, peer: Peer, undecided: Undecided) -> Symptom {
         let (who, work, seconds) =
             (self.describe(peer), undecided.work(), undecided.time.as_secs());
         Symptom {
             cause: match undecided.stripe {
+                _ if self.is_merging(peer.region()) => Cause::Backlog,
                 Some(_) => Cause::UndecidedWrites,
                 None => Cause::UndecidedTransactions,
             },

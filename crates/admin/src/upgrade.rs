@@ -60,6 +60,22 @@ impl UpgradeSummary {
     }
 }
 
+impl ClusterStatus {
+    /// Says so if this node's build cannot speak the formats that another running node requires.
+    pub(crate) fn skipped_release(&self, node: usize) -> Option<String> {
+        let own = self.nodes[node].as_ref().ok()?;
+        let mut answers = self.nodes.iter().flatten();
+        let old = answers.find(|it| it.editions.in_force.required < Edition::OLDEST)?;
+        (own.editions.newest > Edition::OLDEST).then(|| {
+            let (name, edition) = (&old.name, old.editions.in_force.required);
+            format!(
+                "{} runs {}, which cannot talk to {name} in edition {edition}",
+                own.name, own.version
+            )
+        })
+    }
+}
+
 /// Returns the status at the end, and whether anything had to change. Unless the operator `vouches`,
 /// it refuses a cluster of edition 2 that has writes which would pass for erasures.
 pub async fn finish_upgrade(

@@ -63,8 +63,10 @@ pub(crate) async fn run(context: &GlobalArgs) -> Result<Exit> {
         count => format!("{count} problems"),
     };
     let (head, merger) = (status.head(), merger.unwrap_or("nobody"));
-    let mut text =
-        format!("{headline}. The log is at position {head}; {merger} leads the merger.\n");
+    let or_later = if status.knows_head() { "" } else { " or later" };
+    let mut text = format!(
+        "{headline}. The log is at position {head}{or_later}; {merger} leads the merger.\n"
+    );
     text.extend(upgrade.advice.map(|advice| format!("{advice}\n")));
     text.extend(findings.iter().map(paragraph));
     text += &format!("\n{}\n{}", region_table(&regions), node_table(&status));
@@ -115,7 +117,8 @@ fn summarize(status: &ClusterStatus, region: Region) -> RegionSummary<'_> {
     let leader = |replica| status.leader_beside(replica).map(|leader| status.host_name(leader));
     let lag = |wanted| {
         let copies = here().filter(|(peer, _)| cluster.serving(wanted).has(*peer));
-        (wanted, copies.map(|(_, store)| status.entries_after(store.position())).max())
+        let lags = copies.map(|(_, store)| status.entries_after(store.position()));
+        (wanted, lags.max().filter(|_| status.knows_head()))
     };
     let gateways =
         cluster.listed_gateways(region).into_iter().filter_map(|peer| cluster.host(peer));

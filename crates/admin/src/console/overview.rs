@@ -23,7 +23,8 @@ pub(crate) struct Overview<'a> {
     served_by: &'a str,
     /// Seconds until every node has been polled once.
     sweep_s: usize,
-    position: Position,
+    /// `None` if the log may have gone on in regions that did not answer.
+    position: Option<Position>,
     entries_per_s: Option<f64>,
     merger_leader: Option<&'a str>,
     regions: Vec<RegionOverview<'a>>,
@@ -96,7 +97,7 @@ impl<'a> Overview<'a> {
         Self {
             served_by: &cluster.nodes()[console_node.node].name,
             sweep_s,
-            position: status.head(),
+            position: status.knows_head().then(|| status.head()),
             entries_per_s: rates.entries_per_s(),
             merger_leader: status.merger_leader().map(|leader| status.host_name(leader)),
             regions: cluster.regions().map(|region| inputs.region(region)).collect(),
@@ -136,7 +137,7 @@ impl<'a> OverviewInputs<'a, '_> {
             name,
             health: hub.map(|hub| hub.health),
             position,
-            behind: position.map(|position| status.entries_after(position)),
+            behind: position.filter(|_| status.knows_head()).map(|it| status.entries_after(it)),
             backlog: hub.map(|hub| hub.backlog),
             stages: self.stages(region),
             nodes: nodes.iter().map(|node| self.node(*node)).collect(),
@@ -148,6 +149,7 @@ impl<'a> OverviewInputs<'a, '_> {
 
     fn stages(&self, region: Region) -> BTreeMap<String, StageOverview> {
         let cluster = &self.status.cluster;
+        let knows_head = self.status.knows_head();
         let mut stages = BTreeMap::<String, StageOverview>::new();
         for peer in
             cluster.peers().filter(|it| it.region() == region && !cluster.is_in_reserve(*it))
@@ -163,7 +165,7 @@ impl<'a> OverviewInputs<'a, '_> {
                 continue;
             };
             stage.position = stage.position.into_iter().chain([role.position()]).min();
-            stage.behind = stage.behind.max(Some(self.status.lag(node, role)));
+            stage.behind = stage.behind.max(knows_head.then(|| self.status.lag(node, role)));
             stage.trouble = stage.trouble.into_iter().chain(self.status.trouble(node, role)).min();
         }
         stages
