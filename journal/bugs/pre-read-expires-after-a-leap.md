@@ -1,6 +1,8 @@
 # A transaction expired because its region had only just caught up
 
-**Since [the one flow control](../reported-capacity.md):** fixed. A transaction waits before its pre-read, and one that has grown old meanwhile is repeated once. `a_read_is_checked_once_more_if_the_head_leaps_during_the_check` passes. The rest of this page describes the code before it.
+**Since [the one flow control](../reported-capacity.md):** fixed for one leap. A transaction waits before its pre-read, and one that has grown old meanwhile is repeated once. `a_read_is_checked_once_more_if_the_head_leaps_during_the_check` passes.
+If the head leaps past the window during the repeat too, it is proposed all the same, and expires. Expected to fail: [`a_read_is_checked_a_third_time_if_the_head_leaps_during_both_checks`](../../crates/roles/tests/gateway/positions.rs).
+The rest of this page describes the code before it.
 
 ## How it showed
 
@@ -24,8 +26,6 @@ Reading again would cure that, but a gateway knows only what is fresh, not where
 ## Test
 
 `a_read_is_checked_again_within_the_window_however_far_the_head_has_leapt`, in `crates/roles/tests/gateway/positions.rs`; and the seed, in `testing/sim/tests/seeds.rs`.
-
-Expected to fail: `and_so_it_is_if_the_head_leaps_during_the_check`, after the first.
 
 ## Cost
 

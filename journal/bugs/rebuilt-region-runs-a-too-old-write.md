@@ -62,3 +62,6 @@ If no complete table is left anywhere, resends of that write stay `unknown`. It 
 
 The obvious fix is that such a table keeps its older reach, as a checkpoint with gaps does. By reading, that is unsafe alone. A holder's snapshot must never be older than its first batch, and a rebase has skipped the batches in between.
 So that holder could never bring the snapshot to the end of an epoch, and a rebuild that needed it would wait for ever. A fix must say separately that a table lacks positions, and merge a complete one into it, which changes a format.
+
+Expected to fail: [`a_table_of_ids_that_lacks_positions_gives_way_to_a_whole_one`](../../testing/sim/src/progress/lost_positions.rs). It hands a simulated holder a table that was built without a write's run, and that holder then refuses the leader's whole one.
+No story yet has every holder skip, so the resend that stays `unknown` has still not been seen.

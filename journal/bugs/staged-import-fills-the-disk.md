@@ -17,3 +17,6 @@ Data that was written, as by `meridian import`, is not staged. A purge of three 
 
 ## Not fixed
 Only the demo and the benchmark use generated data. The staged rows should be compressed and counted by the placement, and the time for which a node has been low on space should add up.
+
+## Test
+Expected to fail: [`a_build_that_fills_the_disks_every_few_seconds_is_given_up`](../../crates/steward/src/tests/waits.rs). It shows the third cause. The room that staging takes has no test.

@@ -17,3 +17,6 @@ Unsafe advice is worse than none, so the change was reverted. Only its new wordi
 
 ## Not fixed
 A replica's status would have to say whether its disk is a copy, or was only being refilled when it restarted. Until then the runbook describes the case.
+
+## Test
+Expected to fail: [`test_vouch_is_advised_for_a_region_that_restarts_beside_an_emptied_disk`](../../testing/interop/test_vouching.py). The other regions are stopped, in place of a cut.

@@ -1,11 +1,14 @@
-"""`meridian vouch --stopped` ends the wait of a cluster that has one region."""
+"""`meridian vouch` ends a region's wait, and `status` says when it is needed."""
 
+import json
+import shutil
 import signal
 from pathlib import Path
 
 import httpx
 
 from harness import BINARY, Process, eventually
+from known_issues import open_bug
 from old_site import Json, Site
 
 CLUSTER = """\
@@ -73,3 +76,45 @@ def test_a_suspended_node_takes_the_place_of_a_dead_one(tmp_path: Path) -> None:
         site.ask("write", entity="crate/2", set={"n": 2})
         read = site.ask("read", entities=["crate/1"], latest=True)
         assert read["entities"]["crate/1"]["n"]["value"] == 1
+
+
+@open_bug("status-omits-vouch", says="status does not advise vouch")
+def test_vouch_is_advised_for_a_region_that_restarts_beside_an_emptied_disk(tmp_path: Path) -> None:
+    regions = ["east", "central", "west"]
+    nodes = [NODE.format(nth).replace("east", it) for it in regions for nth in (1, 2, 3)]
+    layout = CLUSTER.replace('["east"]', json.dumps(regions)) + "".join(nodes)
+    (tmp_path / "cluster.toml").write_text(layout)
+    with Site(BINARY, tmp_path) as site:
+        site.start()
+        site.until("init", "--found")
+        site.until_healthy()
+        site.ask("write", region=2, entity="crate/1", set={"n": 1})
+        east, abroad = site.processes[:3], site.processes[3:]
+        for process in [*abroad, east[2]]:
+            process.kill()
+        shutil.rmtree(tmp_path / "east-3")
+        east[2].start()
+
+        def stripe(node: int) -> Json:
+            answer: Json = eventually("it answers", lambda: groups(site, node)[2:])[0]
+            return answer
+
+        def keeps_its_registration() -> bool:
+            eventually("it has its region's log", lambda: stripe(2)["committed"] > 0)
+            east[2].restart()
+            return bool(stripe(2)["replica_state"] != "empty")
+
+        eventually("it restarts before it has been refilled", keeps_its_registration)
+        for process in east:
+            process.kill()
+        for process in east:
+            process.start()
+        eventually(
+            "the others wait",
+            lambda: stripe(0)["fork_check"] == stripe(1)["fork_check"] == "unchecked",
+        )
+        assert stripe(2)["replica_state"] != "empty"
+        findings = json.loads(site.run("status", "--json").stdout)["findings"]
+        headlines = [it["headline"] for it in findings]
+        is_advised = any("meridian vouch east" in it["advice"] for it in findings)
+        assert is_advised, f"status does not advise vouch: {headlines}"

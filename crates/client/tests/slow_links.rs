@@ -1,4 +1,4 @@
-//! Large requests and large pages get through a link that is slow, and loses nothing.
+//! Large requests and large pages get through a link that is slow, or that keeps breaking.
 
 #![allow(clippy::disallowed_methods, reason = "these tests do IO")]
 
@@ -46,13 +46,18 @@ async fn a_write_that_takes_five_seconds_to_upload_is_acked() {
     far_from(&cluster, MINUTE).await.write(photo).await.unwrap();
 }
 
-#[tokio::test]
-async fn a_watch_goes_on_though_a_page_takes_longer_to_arrive_than_the_timeout() {
+/// Its entities make one page of 450 KB.
+async fn with_notes() -> TestCluster {
     let cluster = TestCluster::start().await;
     let writer = Client::new(Config::new([cluster.address(1)]).timeout(MINUTE));
     let notes = (0..100).map(|n| update(format!("shipment/{n}")).set("note", "x".repeat(4_500)));
     assert!(writer.write_many(notes, Ack::Global).await.unwrap().iter().all(Result::is_ok));
+    cluster
+}
 
+#[tokio::test]
+async fn a_watch_goes_on_though_a_page_takes_longer_to_arrive_than_the_timeout() {
+    let cluster = with_notes().await;
     let first_event = async |start| {
         let subscriber = far_from(&cluster, Duration::from_secs(1)).await;
         let event = timeout(MINUTE, subscriber.watch(KeyFilter::default(), start).next()).await;
@@ -61,4 +66,37 @@ async fn a_watch_goes_on_though_a_page_takes_longer_to_arrive_than_the_timeout()
     let events =
         tokio::join!(first_event(Start::After(Position::ZERO)), first_event(Start::Snapshot));
     assert!(matches!(events, (Event::Entry(_), Event::Snapshot { .. })));
+}
+
+/// Each connection breaks once it has carried 100 KB of answers, which is twenty entities.
+// Known issue: snapshot-never-crosses-a-flaky-link.
+#[tokio::test]
+#[should_panic(expected = "the same page has broken off again and again")]
+async fn a_snapshot_crosses_a_link_that_never_carries_a_whole_page() {
+    const CARRIED: u64 = 100_000;
+    let (cluster, listener) = (with_notes().await, TcpListener::bind("127.0.0.1:0").await.unwrap());
+    let (address, gateway) = (listener.local_addr().unwrap(), cluster.address(0).to_owned());
+    let (breaks, mut seen) = tokio::sync::watch::channel(0);
+    tokio::spawn(async move {
+        loop {
+            let (mut requests, mut to_client) = listener.accept().await.unwrap().0.into_split();
+            let (answers, mut to_gateway) =
+                TcpStream::connect(&gateway).await.unwrap().into_split();
+            let breaks = breaks.clone();
+            tokio::spawn(async move {
+                let mut answers = answers.take(CARRIED);
+                tokio::select! {
+                    _ = tokio::io::copy(&mut requests, &mut to_gateway) => {}
+                    _ = tokio::io::copy(&mut answers, &mut to_client) => {}
+                }
+                breaks.send_modify(|count| *count += u32::from(answers.limit() == 0));
+            });
+        }
+    });
+    let subscriber = Client::new(Config::new([address.to_string()]).timeout(MINUTE));
+    let mut watch = subscriber.watch(KeyFilter::default(), Start::Snapshot);
+    tokio::select! {
+        event = watch.next() => assert!(matches!(event.unwrap(), Event::Snapshot { .. })),
+        _ = seen.wait_for(|count| *count >= 12) => panic!("the same page has broken off again and again"),
+    }
 }

@@ -32,8 +32,9 @@ fn key(prepared: &PreparedRequest) -> IdempotencyKey {
     IdempotencyKey { stamp, quota_kib, keeps_gaps: true, ..key }
 }
 
-#[tokio::test(start_paused = true)]
-async fn unknown_outcomes_are_remembered_while_their_client_writes_many_times_its_quota() {
+/// A client writes 100 times a second for ten minutes, and leaves one request in so many open.
+/// Returns how many of those the table has forgotten by then.
+async fn forgotten_outcomes(one_in: u32) -> usize {
     let (client, mut table, mut awaited) = (client(), DedupTable::default(), Vec::new());
     table.sweep(LogTime::ZERO, IDS_KEPT_FOR);
     for nth in 0..60_000 {
@@ -42,12 +43,24 @@ async fn unknown_outcomes_are_remembered_while_their_client_writes_many_times_it
         scoped.id.client = format!("depots:{}", scoped.id.client).into();
         assert_eq!(table.lookup(&scoped), DedupResult::New);
         table.insert(LogTime::ZERO, &scoped, Ran);
-        awaited.extend((nth % 10_000 == 7).then_some((scoped, prepared)));
+        awaited.extend((nth % one_in == 7).then_some((scoped, prepared)));
         advance(Duration::from_millis(10)).await;
     }
-    for (scoped, _) in &awaited {
-        assert_eq!(table.lookup(scoped), DedupResult::Seen(&Ran), "{:?}", scoped.id);
-    }
+    awaited.iter().filter(|(scoped, _)| table.lookup(scoped) != DedupResult::Seen(&Ran)).count()
+}
+
+#[tokio::test(start_paused = true)]
+async fn unknown_outcomes_are_remembered_while_their_client_writes_many_times_its_quota() {
+    assert_eq!(forgotten_outcomes(10_000).await, 0);
+}
+
+/// The client awaits only 100 outcomes, and has settled all the rest.
+// Known issue: late-resends-get-too-old.
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "awaited outcomes were forgotten")]
+async fn unknown_outcomes_are_remembered_for_ten_minutes_though_one_comes_every_six_seconds() {
+    let forgotten = forgotten_outcomes(600).await;
+    assert!(forgotten == 0, "{forgotten} awaited outcomes were forgotten");
 }
 
 #[tokio::test(start_paused = true)]

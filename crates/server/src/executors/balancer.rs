@@ -182,6 +182,15 @@ mod tests {
         assert_eq!(threads_after(&mut balancer, windows(9_000), light), 1);
     }
 
+    /// Calls queue for as long as any two of these roles share a thread.
+    // Known issue: sudden-load-raises-the-tail.
+    #[test]
+    #[should_panic(expected = "roles still share a swamped thread")]
+    fn a_sudden_load_has_all_the_threads_that_it_needs_within_30_ms() {
+        let threads = threads_after(&mut Balancer::new(ROLES), windows(30), [0.6; 3]);
+        assert_eq!(threads, 3, "roles still share a swamped thread");
+    }
+
     /// The loads are those of a gateway at 0.3 of the peak.
     #[test]
     fn sessions_come_back_though_lending_them_has_added_to_the_work() {

@@ -269,6 +269,21 @@ fn a_build_outlasts_disks_that_are_full_now_and_then() {
     assert!(east.cluster.building(StoreKind::Kv).is_some());
 }
 
+/// Each time, its stores start again and give the space back, and writes have been refused meanwhile.
+// Known issue: staged-import-fills-the-disk.
+#[test]
+#[should_panic(expected = "the build goes on filling the disks")]
+fn a_build_that_fills_the_disks_every_few_seconds_is_given_up() {
+    let (mut east, new) = Stewarded::building(&with_spares(0), StoreKind::Kv);
+    for (spare_bytes, seconds) in [(1, 7), (0, 1)].repeat(200) {
+        east.pass(Duration::from_secs(seconds), &[], |report| {
+            report.disk = Some(DiskUse { spare_bytes, ..DiskUse::default() });
+            report.roles.iter_mut().for_each(|it| it.is_refilled = RoleName::from(it.peer) != new);
+        });
+    }
+    assert!(east.cluster.building(StoreKind::Kv).is_none(), "the build goes on filling the disks");
+}
+
 #[test]
 fn a_node_that_cannot_report_is_told_to_delete_an_abandoned_archive_only_beside_a_whole_one() {
     let cluster = Cluster::new(ClusterFile::compact(ClusterId(1), &["east"], 3, 1)).unwrap();

@@ -276,6 +276,36 @@ fn one_shared_core_serves_most_of_a_burst_of_transactions_with_short_timeouts() 
     });
 }
 
+// Known issue: short-timeouts-in-a-burst.
+#[test]
+#[should_panic(expected = "of the capacity was served in the burst's first second")]
+fn one_shared_core_serves_most_of_its_capacity_in_the_first_second_of_such_a_burst() {
+    tell(1, SimPlan::demo(), async |sim| {
+        let hasty = Callers { timeout: Duration::from_millis(300), ..LISTENING };
+        let seconds = offer_on_one_core(sim, &[(0.5, 2), (3.0, 2)], hasty).await;
+        let commits = seconds[2].iter().filter(|it| **it < Duration::MAX).count();
+        let percent = 100 * commits / (CORES_CAPACITY as usize * 4 / 5);
+        assert!(percent >= 80, "{percent}% of the capacity was served in the burst's first second");
+    });
+}
+
+/// The load before and after the burst leaves a quarter of the capacity unused.
+// Known issue: slow-recovery-after-a-burst.
+#[test]
+#[should_panic(expected = "transactions are still slow")]
+fn a_busy_shared_core_is_back_to_normal_five_seconds_after_a_burst() {
+    tell(1, SimPlan::demo(), async |sim| {
+        let seconds = offer_on_one_core(sim, &[(0.75, 2), (3.0, 4), (0.75, 7)], LISTENING).await;
+        let p99 = |seconds: &[Vec<Duration>]| {
+            let mut waits = seconds.concat();
+            waits.sort_unstable();
+            crate::percentile(&waits, 99)
+        };
+        let (before, after) = (p99(&seconds[..2]), p99(&seconds[11..]));
+        assert!(after < 3 * before, "transactions are still slow: {after:?}, against {before:?}");
+    });
+}
+
 /// The oracle fails the run if any write that was refused reaches the log. So that this means something, many
 /// must be shed just as others are running out of time in the log.
 #[test]

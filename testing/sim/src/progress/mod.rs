@@ -6,10 +6,12 @@
 mod backlogs;
 mod bursts;
 mod cadence;
+mod catching_up;
 mod congestion;
 mod library;
 mod lone_node;
 mod long_cuts;
+mod lost_positions;
 mod noisy_chains;
 mod noisy_fleet;
 mod noisy_load;
@@ -18,8 +20,10 @@ mod rebuilds;
 mod recovery;
 mod replays;
 mod resends;
+mod resharded;
 mod returns;
 mod slow_machines;
+mod tails;
 mod texts;
 mod two_regions;
 mod watches;
@@ -28,11 +32,12 @@ mod wipes;
 use std::time::Duration;
 
 use meridian_model::api::Ack;
+use meridian_model::cluster::{NodeConfig, RoleName};
 use meridian_model::{Lane, Peer, Region, Stripe};
 
 use crate::clients::probe::{RequiredService, held_to};
 use crate::grey::Incident;
-use crate::plan::SimPlan;
+use crate::plan::{SimPlan, complete, demo_file};
 use crate::rng::SimRng;
 use crate::scenario::CONVERGENCE;
 use crate::tasks::Sim;
@@ -45,6 +50,20 @@ const WEST: Region = Region(2);
 /// The demo's regions, with each replica on a node of its own.
 fn spread_out() -> SimPlan {
     SimPlan::for_incident(Incident::AllDistant, &mut SimRng::new(1))
+}
+
+/// The demo, with this role on a fourth machine in each region, and on no other.
+fn with_own_machine(role: RoleName) -> SimPlan {
+    let mut file = demo_file(1);
+    file.nodes.iter_mut().for_each(|node| node.roles.retain(|it| *it != role));
+    let beside = |first: &NodeConfig| NodeConfig {
+        name: format!("{}-4", first.region),
+        roles: vec![role],
+        ..first.clone()
+    };
+    let added = Vec::from_iter(file.nodes.iter().step_by(3).map(beside));
+    file.nodes.extend(added);
+    SimPlan::quiet(complete(file))
 }
 
 /// The story begins once the merger's leadership has moved to the best region.

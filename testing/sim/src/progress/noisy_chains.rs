@@ -61,3 +61,40 @@ fn assert_commits_are_shared(rehearses: bool, least_percent: u64, least_share: f
         "unfair shares: {shares:?}"
     );
 }
+
+/// The `unknown` answers in a storm on three containers, with no fault. Regions are 200 ms apart, and a
+/// caller has a second.
+fn unknown_answers(rehearses: bool) -> u64 {
+    let mut plan = SimPlan::demo();
+    plan.round_trips.1.fill(Duration::from_millis(200));
+    let storm = Contention {
+        per_s: 150.0,
+        containers: 3,
+        length: Duration::from_secs(5),
+        retry_policy: RetryPolicy::Pipelined { vanishing_percent: 0, rehearses },
+        think: Duration::from_millis(5),
+        gateways_per_region: 3,
+        moves_every: Duration::MAX,
+        reports: 0,
+        fault: None,
+    };
+    let unknown = Rc::new(Cell::new(0));
+    let found = unknown.clone();
+    tell(1, plan, async move |sim| {
+        contention::run(sim, storm).await;
+        found.set(sim.world().coverage.get("error: unknown"));
+    });
+    unknown.get()
+}
+
+/// Without a rehearsal, a caller for whom the chain has no room is refused.
+// Known issue: overload-wastes-calls.
+#[test]
+#[should_panic(expected = "links that were held ended as unknown")]
+fn rehearsing_leaves_few_more_outcomes_unknown_on_a_slow_cluster() {
+    let [without, with] = [false, true].map(unknown_answers);
+    assert!(
+        with <= 50 + 2 * without,
+        "links that were held ended as unknown: {with}, against {without}"
+    );
+}

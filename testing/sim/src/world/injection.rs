@@ -156,13 +156,20 @@ impl World {
         self.arrive(self.pid(to), ProcessInput::Input(Input::Message { from, message }));
     }
 
+    /// A stripe replica's tape of one region's batches, as a restart would find it.
+    #[cfg(test)]
+    pub(crate) fn batches(&self, peer: Peer, of: Region) -> meridian_replication::Tape {
+        let id = meridian_protocol::disk::TapeId::Batches(meridian_model::Origin::first(of));
+        let disk = SimDisk::holding(self.processes[self.pid(peer)].tapes.image()).recover();
+        meridian_replication::Tape::open(id, &disk, 0)
+    }
+
     /// The messages by which a stripe replica would ship each record of its own group.
     #[cfg(test)]
     pub(crate) fn own_batches(&self, peer: Peer) -> Vec<Message> {
         use meridian_model::{Index, Origin};
         let id = meridian_protocol::disk::TapeId::Batches(Origin::first(peer.region()));
-        let disk = SimDisk::holding(self.processes[self.pid(peer)].tapes.image()).recover();
-        let tape = meridian_replication::Tape::open(id, &disk, 0);
+        let tape = self.batches(peer, peer.region());
         let message = |first: Index| {
             let parent = tape.committed().fingerprint(first.previous());
             let records = Vec::from_iter(tape.committed().get(first));
