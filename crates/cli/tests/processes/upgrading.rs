@@ -1,5 +1,7 @@
 //! A cluster of edition 2 keeps the rules of release 0.3.0 until its upgrade is finished.
 
+use std::process::Stdio;
+
 use meridian_admin::http;
 use meridian_model::cluster::{Amendment, Change};
 use meridian_model::{Edition, Format};
@@ -9,7 +11,7 @@ use tokio::io::AsyncWriteExt;
 use tokio::net::TcpListener;
 
 use super::configuration::{EVERYTHING, Site};
-use super::harness::{HttpGateway, TIMEOUT, run};
+use super::harness::{HttpGateway, RunningCommand, TIMEOUT, eventually, meridian, run};
 
 async fn write_through_pointer(gateway: &HttpGateway, key: &str) -> Value {
     gateway.ok("write", json!({"entity": "order", "set": {"log": key}})).await;
@@ -79,9 +81,12 @@ async fn a_node_does_not_run_beside_release_0_4_0_until_that_has_finished_its_up
             // It answers only once it has asked the others.
             assert_eq!(site.configuration(0).await.id(), site.cluster.id());
         } else {
-            let (code, said) =
-                run(site.root.path(), "start --cluster cluster.toml --node n0 --dir n0");
-            assert!(code == 1 && said.contains("n2 runs release 0.4.0"), "{said}");
+            let line = "start --cluster cluster.toml --node n0 --dir n0";
+            let node = meridian(site.root.path(), line).stderr(Stdio::piped()).spawn();
+            let mut node = RunningCommand(node.unwrap());
+            let exit = eventually("it exits", async || node.0.try_wait().unwrap()).await;
+            let said = std::io::read_to_string(node.0.stderr.take().unwrap()).unwrap();
+            assert!(exit.code() == Some(1) && said.contains("n2 runs release 0.4.0"), "{said}");
         }
         other.abort();
         other.await.unwrap_err();
