@@ -314,7 +314,7 @@ impl BackupRun<'_> {
             // The donor has taken its checkpoint by now, so no loss can come between the check and that.
             if chunk.number == 0 {
                 match backup.continuation(&chunk)? {
-                    Continuation::Checked | Continuation::OtherBase => {}
+                    Continuation::Checked => {}
                     Continuation::Unchecked => self.require_in_log(backup).await?,
                     Continuation::Broken => bail!(ForgottenByDonor),
                 }

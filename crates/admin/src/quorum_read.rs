@@ -62,7 +62,7 @@ pub(crate) async fn read(known: &Cluster) -> Result<(Cluster, String)> {
         patience = patience.max(PATIENCE.0 + PATIENCE.1 * longest_round_trip(&status));
         if let Some((peer, hub)) = voter(&status) {
             tapes.0.entry((peer, status.name.clone())).or_insert(hub.merger.last);
-            if hub.logged.is_none_or(|logged| cluster.version().includes(logged.version))
+            if cluster.version().includes(hub.logged.version)
                 && tapes.quorum_ends_by(hub.merger.committed, &cluster)
             {
                 return Ok((cluster, address));

@@ -289,7 +289,7 @@ async fn skip_to(cluster: &Arc<Cluster>, date: Date, position: Position) -> Resu
     loop {
         let polled = ClusterStatus::take(cluster).await;
         if let Some(leader) = polled.merger_leader() {
-            // A node of release 0.2.0 refuses this, and its clock may yet reach the date.
+            // It is sent again, if the leader has gone.
             _ = send_command(cluster, leader, order).await;
             let told = polled.newest_gateway().and_then(|(_, gateway)| gateway.date);
             if told.max(polled.time_ahead()) >= Some(date) {

@@ -130,7 +130,7 @@ fn status(cluster: &Cluster, index: usize, count: u64) -> NodeStatus {
         Peer::Hub { .. } => Status::Hub(HubStatus {
             time_ahead: None,
             clock_skew: None,
-            logged: None,
+            logged: Default::default(),
             history: Default::default(),
             ids: Default::default(),
             health,

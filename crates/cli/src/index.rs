@@ -129,7 +129,7 @@ async fn fence_stale_gateways(cluster: &Arc<Cluster>) -> Result<()> {
 
 fn log_time(status: &ClusterStatus) -> Option<LogTime> {
     let hubs = status.cluster.regions().flat_map(|region| status.hubs(region));
-    hubs.filter_map(|hub| Some(hub.logged?.time)).max()
+    hubs.map(|hub| hub.logged.time).max()
 }
 
 impl IndexCommand {

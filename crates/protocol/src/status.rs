@@ -81,8 +81,7 @@ pub struct HubStatus {
     pub health: RegionHealth,
     pub sequencer: GroupStatus,
     pub merger: GroupStatus,
-    /// `None` from a hub of 0.2.0.
-    pub logged: Option<LoggedConfiguration>,
+    pub logged: LoggedConfiguration,
     /// For each region, the last block that this hub holds.
     pub blocks: Vec<BlockId>,
     pub certified: Watermark,
@@ -285,7 +284,7 @@ pub struct GatewayStatus {
     pub date: Option<meridian_model::Date>,
     /// The log's first entry, if the cluster was restored from a backup.
     pub restore: Option<meridian_model::Restore>,
-    /// `None` until it knows them, and from a gateway of 0.2.0.
+    /// `None` until it knows them.
     pub caveats: Option<meridian_model::Caveats>,
     /// Calls in progress, but for watches that wait for a change.
     pub waiting: u64,

@@ -44,7 +44,7 @@ fn status(peer: Peer, epoch: Epoch, leader: Peer) -> Option<(Peer, Status)> {
         Peer::Hub { .. } => Status::Hub(HubStatus {
             time_ahead: None,
             clock_skew: None,
-            logged: None,
+            logged: Default::default(),
             history: Default::default(),
             ids: Default::default(),
             entries: Default::default(),

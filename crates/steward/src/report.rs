@@ -110,7 +110,7 @@ impl RoleReport {
             is_isolated: hub.is_some_and(|it| it.health >= RegionHealth::CutOff),
             is_registered: hub
                 .is_some_and(|it| it.merger.replica_state == ReplicaState::Registered),
-            logged: hub.and_then(|it| it.logged),
+            logged: hub.map(|it| it.logged),
             history: hub.map(|it| Arc::clone(&it.history)),
             groups: groups.collect(),
             reached,

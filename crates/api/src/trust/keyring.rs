@@ -62,7 +62,7 @@ pub struct KeyringStatus {
     pub fingerprint: String,
     /// Its certificate, or the root that signed it, has under 30 days left.
     pub expires_soon: bool,
-    /// A hash of each name in its certificate, past its own two. 0.2.0 does not say.
+    /// A hash of each name in its certificate, past its own two.
     pub balancer_names: Option<BTreeSet<String>>,
 }
 

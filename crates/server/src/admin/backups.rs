@@ -40,8 +40,7 @@ pub struct ArchiveCopy {
 pub struct PullRequest {
     pub from: ArchiveCopy,
     pub after: Position,
-    /// Whether that is inside a base. Release 0.2.0 neither sends nor reads this.
-    #[serde(default)]
+    /// Whether that is inside a base.
     pub is_inside_base: bool,
 }
 

@@ -30,8 +30,6 @@ pub enum Continuation {
     Unchecked,
     /// The donor has forgotten those that come next, and would replace them all.
     Broken,
-    /// They are only part of a base, which a donor of release 0.2.0 replaces.
-    OtherBase,
 }
 
 impl ShardWriter {
@@ -86,7 +84,6 @@ impl ShardWriter {
             ChunkBody::Begin(Some((Position::ZERO, _))) => Continuation::Checked,
             ChunkBody::Begin(Some((_, Some(_)))) if has_checksum => Continuation::Checked,
             ChunkBody::Begin(Some(_)) => Continuation::Unchecked,
-            _ if self.is_inside_base() => Continuation::OtherBase,
             _ => Continuation::Broken,
         })
     }
