@@ -1,6 +1,7 @@
 """A restore and `erase --from` repeat just the erasures that a cluster lacks, or refuse a list."""
 
 import json
+import shutil
 import subprocess
 from collections.abc import Callable
 from pathlib import Path
@@ -57,21 +58,57 @@ def test_what_follows_the_last_erasure_stays_though_an_earlier_has_a_later_date(
 
 
 @pytest.mark.parametrize("source", ["newer", "saved", "bare"])
-def test_a_second_erasure_of_the_same_date_is_repeated(tmp_path: Path, source: str) -> None:
+def test_a_second_erasure_of_the_same_date_needs_a_vouch(tmp_path: Path, source: str) -> None:
     with Cluster.alone(tmp_path / "old") as old, Cluster.alone(tmp_path / "new") as new:
         erase(old, 2020)
         put(old)
         old.run("backup", "--to", tmp_path / "backup")
         (tmp_path / "bare").write_text(erase(old, 2020))
-        words = []
-        if source == "bare":
-            assert "is a new one" in refused(new, tmp_path / "backup", tmp_path / "bare")
-            words = ["--vouch-erasures"]
-        else:
+        if source != "bare":
             command = ["backup"] if source == "newer" else ["erasure", "list"]
             old.run(*command, "--to", tmp_path / source)
-        assert restore(new, tmp_path / "backup", tmp_path / source, *words)["erased_again"] == 1
+        sources = tmp_path / "backup", tmp_path / source
+        assert "is a new one" in refused(new, *sources)
+        assert restore(new, *sources, "--vouch-erasures")["erased_again"] == 1
         assert not has(new)
+
+
+def test_a_repeat_after_a_rollback_is_not_taken_for_a_new_erasure(tmp_path: Path) -> None:
+    with Cluster.alone(tmp_path / "old") as old, Cluster.alone(tmp_path / "new") as new:
+        put(old)
+        old.kill()
+        shutil.copytree(tmp_path / "old", tmp_path / "disk")
+        old.start()
+        old.run("erase", KEY)
+        put(old, name="Grace")
+        old.run("backup", "--to", tmp_path / "backup")
+        old.run("erasure", "list", "--to", tmp_path / "before")
+        old.kill()
+        shutil.rmtree(tmp_path / "old")
+        shutil.copytree(tmp_path / "disk", tmp_path / "old")
+        old.start()
+        assert old.run("erase", "--from", tmp_path / "before")["erased"] == 1
+        old.run("erasure", "list", "--to", tmp_path / "after")
+        assert "is a new one" in refused(new, tmp_path / "backup", tmp_path / "after")
+        assert restore(new, tmp_path / "backup", tmp_path / "before")["erased_again"] == 0
+        assert has(new)
+
+
+def test_a_restored_clusters_new_erasure_is_not_passed_over(tmp_path: Path) -> None:
+    with Cluster.alone(tmp_path / "old") as old, Cluster.alone(tmp_path / "new") as new:
+        put(old)
+        old.run("backup", "--to", tmp_path / "monday")
+        old.run("erase", KEY)
+        put(old, name="Grace")
+        old.run("backup", "--to", tmp_path / "tuesday")
+        restore(new, tmp_path / "monday", tmp_path / "tuesday")
+        new.run("erase", KEY)
+        new.run("erasure", "list", "--to", tmp_path / "list")
+    with Cluster.alone(tmp_path / "third") as third:
+        sources = tmp_path / "tuesday", tmp_path / "list"
+        assert "is a new one" in refused(third, *sources)
+        assert restore(third, *sources, "--vouch-erasures")["erased_again"] == 1
+        assert not has(third)
 
 
 def test_a_restored_clusters_repeat_is_not_taken_for_a_new_erasure(tmp_path: Path) -> None:

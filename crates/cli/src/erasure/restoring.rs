@@ -41,14 +41,12 @@ impl ErasureArgs {
         let (ledger, own) = (backup.erasures(through)?, backup.erasures(Position(u64::MAX))?);
         let ledger = BTreeMap::from_iter(ledger.iter().map(|it| (&it.entity, it)));
         let mut repeats = Repeats::default();
-        let mut note = |listed: &[Erasure], shared| {
-            listed.iter().for_each(|it| repeats.note(it, ledger.get(&it.entity).copied(), shared));
-        };
-        note(&own, Some(through));
+        let recorded = |it: &Erasure| ledger.get(&it.entity).copied();
+        own.iter().for_each(|it| repeats.note_own(it, recorded(it)));
         let Some(source) = &self.erasures else { return Ok(repeats.into_erasures()) };
         let (listed, lineage) = read(source, backup)?;
         let shared = lineage.and_then(|it| it.shared_with(backup.lineage()));
-        note(&listed, shared);
+        listed.iter().for_each(|it| repeats.note(it, recorded(it), shared));
 
         let keys = BTreeSet::from_iter(listed.iter().map(|it| &it.entity));
         let doubt = if lineage.is_some() && shared.is_none() {
@@ -65,7 +63,13 @@ impl ErasureArgs {
         {
             anyhow!("{source} is old or incomplete: it lacks the backup's erasure of {entity:?}")
         } else if let Some(entity) = repeats.doubt() {
-            super::ambiguous(source, entity)
+            ensure!(
+                self.vouch_erasures,
+                "{}. Nothing was changed. To erase the key again, add --vouch-erasures. To keep what \
+                 the backup has of it, give a list in which it has its line from the backup's time",
+                super::ambiguous(source, entity)
+            );
+            return Ok(repeats.into_erasures());
         } else {
             return Ok(repeats.into_erasures());
         };
