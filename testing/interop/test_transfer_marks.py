@@ -1,5 +1,6 @@
 """`import --as-of`, and the marks of an export."""
 
+import itertools
 from collections.abc import Iterator
 from pathlib import Path
 from typing import Any
@@ -8,6 +9,7 @@ import duckdb
 import pytest
 from meridian import update
 
+from faulty_gateway import Call, FaultyGateway
 from harness import Cluster
 from test_transfer import failure
 from test_transfer import own_folders as own_folders
@@ -91,6 +93,36 @@ def test_a_missing_value_is_no_removal(
     assert '"address": it has a mark but no value' in failure(node, *arguments)
     node.run(*arguments, *options)
     assert scanned(node, "s/")["1"][0] == {"status": "packed", "address": "kept"}
+
+
+def test_a_misspelt_name_is_not_ignored_in_silence(node: Cluster) -> None:
+    node.client().write(update("s/1").set(ssn="123").as_of(5))
+    node.run("export", "--to=out")
+    arguments = "import", "out/entities.parquet", "--key=entity", "--prefix=copy/"
+    assert 'no file has a column "SSN"' in failure(node, *arguments, "--ignore=SSN")
+    assert scanned(node, "copy/") == {}
+
+
+def test_a_column_that_only_has_the_name_of_an_exports_own_is_not_dropped(node: Cluster) -> None:
+    Path("a.csv").write_text("id,meridian:removed,kg\n1,by hand,2\n")
+    assert "only beside marks" in failure(node, "import", "a.csv", "--key=id", "--prefix=s/")
+    assert scanned(node, "s/") == {}
+
+
+def test_an_export_needs_no_gateway_that_knows_marks(node: Cluster) -> None:
+    node.client().write(update("s/1").set(kg=2))
+    scans = itertools.count()
+
+    def scan(call: Call) -> bytes:
+        """The first only finds a position. The second asks for marks."""
+        message = "field 1000 is of a later release, and cannot be ignored"
+        return call.error("invalid", message=message) if next(scans) == 1 else call.forward()
+
+    gateway = node.url().removeprefix("http://")
+    with FaultyGateway(gateway, scan=scan) as old:
+        node.file.write_text(node.file.read_text().replace(gateway, old.address))
+        assert node.run("export", "--to=out")["entities"] == 1
+    assert next(scans) == 3
 
 
 @pytest.mark.parametrize("option", ["--ignore=entity_", "--ignore=entity"])

@@ -35,6 +35,25 @@ def test_an_import_with_a_bad_row_writes_nothing_when_it_is_run_again(node: Clus
     assert values(node, "s/") == {"1": {"status": "booked"}}
 
 
+def test_a_file_whose_contents_come_back_is_written_again(node: Cluster) -> None:
+    for state in "open", "closed", "open":
+        Path("a.csv").write_text(f"id,state\n1,{state}\n,a total\n")
+        assert "a.csv:3" in failure(node, "import", "a.csv", "--key=id", "--prefix=s/")
+        assert values(node, "s/") == {"1": {"state": state}}
+
+
+def test_an_import_that_has_left_out_erased_keys_cannot_go_on_as_if_it_had_not(
+    node: Cluster,
+) -> None:
+    node.run("erase", "s/1")
+    Path("a.csv").write_text("id,n\n1,1\n2,2\n,a total\n")
+    arguments = "import", "a.csv", "--key=id", "--prefix=s/"
+    assert "a.csv:4" in failure(node, *arguments)
+    assert "begun without --write-erased" in failure(node, *arguments, "--write-erased")
+    assert "a.csv:4" in failure(node, *arguments, "--write-erased", "--restart")
+    assert values(node, "s/") == {"1": {"n": 1}, "2": {"n": 2}}
+
+
 @pytest.mark.parametrize("column", ["name", "truck"])
 def test_an_import_leaves_out_erased_keys_unless_it_is_told(node: Cluster, column: str) -> None:
     """`truck` needs a transaction. Some calls have no other row, and some have."""

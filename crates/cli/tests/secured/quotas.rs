@@ -96,8 +96,9 @@ async fn an_import_fits_the_least_quota_of_a_token_that_cannot_read() {
     for (holder, exit) in [("clerk --read row/", 1), ("depot --write row/", 0)] {
         let token = cluster.token(&format!("{holder} --ids-mib 1")).token;
         std::fs::write(cluster.dir.path().join("own"), token.reveal()).unwrap();
-        let (code, said) =
-            cluster.run("import rows.csv --key id --prefix row/ --progress-dir . --token-file own");
+        let (code, said) = cluster.run(
+            "import rows.csv --key id --prefix row/ --write-erased --progress-dir . --token-file own",
+        );
         assert_eq!(code, exit, "{said}");
     }
 }

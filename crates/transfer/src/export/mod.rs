@@ -32,6 +32,8 @@ use crate::{Observer, checksum};
 const FILE_NAME: &str = "entities.parquet";
 /// How many shards are scanned at once.
 const SCANS: usize = 4;
+/// How a gateway of release 0.3.0 refuses to list marks. No cluster that still has one has any marks.
+const KNOWS_NO_MARKS: &str = "field 1000 is of a later release";
 
 pub struct ExportOptions {
     pub folder: PathBuf,
@@ -69,14 +71,18 @@ pub async fn export(
     observer.begin("reading", None);
     let scans = cluster.shards(StoreKind::Kv).map(|shard| {
         let buckets = cluster.shard_buckets(StoreKind::Kv, shard);
-        let pages = client.watch(KeyFilter { buckets, ..filter.clone() }, Start::Snapshot);
-        let pages = if marks { pages.with_marks() } else { pages };
-        tokio::spawn(scan(
-            pages.snapshot_at(position),
-            (marks, redacted),
-            folder.clone(),
-            observer.clone(),
-        ))
+        let scan_of = |lists_removals| {
+            let pages = client.watch(KeyFilter { buckets, ..filter.clone() }, Start::Snapshot);
+            let pages = if lists_removals { pages.with_marks() } else { pages };
+            scan(pages.snapshot_at(position), (marks, redacted), folder.clone(), observer.clone())
+        };
+        let (wanted, plain) = (scan_of(marks), scan_of(false));
+        tokio::spawn(async move {
+            match wanted.await {
+                Err(error) if error.to_string().contains(KNOWS_NO_MARKS) => plain.await,
+                scanned => scanned,
+            }
+        })
     });
     let mut scans = stream::iter(scans).buffered(SCANS);
     let (mut census, mut spools) = (Census::default(), Vec::new());

@@ -47,6 +47,12 @@ pub(super) struct Progress {
     /// Every good row is written. It is kept since some were bad, and a job may run it again.
     #[serde(default)]
     pub is_finished: bool,
+    /// The rows of erased keys are written, and not only counted as acked.
+    #[serde(default)]
+    writes_erased: bool,
+    /// The same for any contents of the same files, with the same options and in the same cluster.
+    #[serde(default)]
+    job: u64,
     /// The most writes in a call. A later run must cut the same batches.
     pub call_writes: usize,
     /// How many of each partition's writes are acked.
@@ -81,11 +87,13 @@ impl Checkpoint {
     /// `now` is any bookmark of the cluster.
     pub(super) fn open(
         resume: &Resume,
-        options: &ImportOptions,
+        (options, writes_erased): (&ImportOptions, bool),
         versions: &[FileVersion],
         now: &Bookmark,
     ) -> Result<Self> {
         let options = ImportOptions { files: Vec::new(), ..options.clone() };
+        let paths = Vec::from_iter(versions.iter().map(|(path, _)| path));
+        let job = codec::fingerprint(&format!("{:?}", (&options, paths, now.cluster)));
         // An import without the newer options keeps the name that earlier releases gave its progress.
         let described = format!("{:?}", (options, versions));
         let described = described.replace(", as_of: None", "").replace(", as_of_unit: None", "");
@@ -104,6 +112,8 @@ impl Checkpoint {
             holder: resume.holder.clone(),
             is_restarted: resume.restart,
             is_finished: false,
+            writes_erased,
+            job,
             call_writes: call_writes(resume.ids_kib),
             acked: [0; PARTITIONS],
             bookmark: now.clone(),
@@ -113,7 +123,12 @@ impl Checkpoint {
             let earlier: Progress = serde_json::from_slice(&fs::read(&path)?)
                 .with_context(|| format!("{} is damaged; {RESTART_ADVICE}", path.display()))?;
             earlier.check_resumable_by(&resume.holder, now)?;
-            progress = Progress { holder: progress.holder, ..earlier };
+            ensure!(
+                earlier.writes_erased == writes_erased || !earlier.has_begun(),
+                "this import was begun {} --write-erased, and can only go on so; {RESTART_ADVICE}",
+                if earlier.writes_erased { "with" } else { "without" }
+            );
+            progress = Progress { holder: progress.holder, writes_erased, ..earlier };
         } else if !resume.restart {
             check_none_is_unfinished(&path, &stem)?;
         } else {
@@ -177,16 +192,34 @@ impl Checkpoint {
         Ok(())
     }
 
+    /// The files have had other contents, whose rows this import replaces. Should those come back, they
+    /// must be written again.
+    pub(super) fn forget_earlier_contents(&self) -> Result<()> {
+        let job = self.progress().job;
+        for entry in fs::read_dir(self.path.with_file_name("."))? {
+            let path = entry?.path();
+            let is_other = is_progress(&path, "import-") && !is_progress(&path, &self.stem);
+            if is_other && saved_at(&path).is_some_and(|it| it.is_finished && it.job == job) {
+                remove(&path)?;
+            }
+        }
+        Ok(())
+    }
+
     pub(super) fn finish(&self) -> Result<()> {
         self.progress.lock().expect("no holder panics").is_finished = true;
         self.write().with_context(|| format!("cannot write {}", self.path.display()))
     }
 
     pub(super) fn remove(&self) -> Result<()> {
-        fs::remove_file(&self.path)
-            .and_then(|()| fs::remove_file(self.path.with_extension("lock")))
-            .with_context(|| format!("cannot remove {}", self.path.display()))
+        remove(&self.path)
     }
+}
+
+fn remove(progress: &Path) -> Result<()> {
+    fs::remove_file(progress)
+        .and_then(|()| fs::remove_file(progress.with_extension("lock")))
+        .with_context(|| format!("cannot remove {}", progress.display()))
 }
 
 fn is_progress(path: &Path, stem: &str) -> bool {

@@ -47,7 +47,13 @@ impl<'a> Marker<'a> {
             return Ok(vec![row]);
         }
         let values = Changes::from_iter(row.changes.iter().filter(|(name, _)| !is_ours(name)));
+        let has_removals = row.changes.get(REMOVED_COLUMN).flatten().is_some();
+        let ignores_marks = self.options.ignored.iter().any(|it| it == MARKS_COLUMN);
         let parts = match (&self.options.as_of, json_in(&row, MARKS_COLUMN)?) {
+            (_, None) if has_removals && !ignores_marks => {
+                let why = "an export has it only beside marks; rename it, or pass it to --ignore";
+                return Err(in_column(REMOVED_COLUMN, why));
+            }
             (None, None) => vec![values],
             (Some(column), None) => vec![self.by_column(&values, column)?],
             (None, Some(marks)) => {
@@ -140,6 +146,12 @@ impl<'a> Marker<'a> {
         };
         Ok(parts.into_iter().map(part).collect())
     }
+}
+
+/// The attributes that a row's exported marks name.
+pub(super) fn marked_names(row: &Row) -> impl Iterator<Item = Name> + use<> {
+    let marks = json_in::<BTreeMap<Name, Mark>>(row, MARKS_COLUMN);
+    marks.ok().flatten().unwrap_or_default().into_keys()
 }
 
 fn json_in<T: DeserializeOwned>(row: &Row, column: &str) -> RowResult<Option<T>> {

@@ -157,7 +157,8 @@ pub async fn import(
     let mut bookmark = connect(None)?.call(Call::Stamp).await?.bookmark;
     let versions = checkpoint::file_versions(&options)?;
     let Findings { sources, rows, mut inferred } = source::survey(&options, &*observer)?;
-    let checkpoint = Arc::new(Checkpoint::open(&resume, &options, &versions, &bookmark)?);
+    let deciding = (&options, safeguards.writes_erased);
+    let checkpoint = Arc::new(Checkpoint::open(&resume, deciding, &versions, &bookmark)?);
     let start = checkpoint.progress();
     let (client, prefixes) = (connect(None)?, safeguards.prefixes(&options.prefix));
     if start.is_finished {
@@ -172,6 +173,7 @@ pub async fn import(
         true => ErasedKeys::default(),
         false => ErasedKeys::fetch(&client, &prefixes).await?,
     };
+    checkpoint.forget_earlier_contents()?;
     checkpoint.save().await?;
     observer.begin("importing", Some(rows));
 

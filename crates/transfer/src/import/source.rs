@@ -14,7 +14,7 @@ use super::csv::CsvFile;
 use super::parquet::ParquetFile;
 use super::text::check_encoding;
 use super::types::{ColumnType, Evidence};
-use super::{ImportOptions, folders, json_lines};
+use super::{ImportOptions, folders, json_lines, marks};
 use crate::Observer;
 use crate::attribute_map::{MARKS_COLUMN, check_has_no_copies};
 
@@ -80,10 +80,15 @@ pub(super) fn survey(options: &ImportOptions, observer: &dyn Observer) -> Result
     if let (true, Some(path)) = (columns.is_empty(), options.files.first()) {
         bail!("{}: it is empty", path.display());
     }
-    // Marks may name an attribute that has no column.
-    let is_unknown = |name: &&String| !columns.contains(*name) && !columns.contains(MARKS_COLUMN);
-    if let Some(name) = options.ignored.iter().find(is_unknown) {
-        bail!("no file has a column {name:?} for --ignore; there are {}", listed(&columns));
+    let mut unknown = Vec::from_iter(options.ignored.iter().filter(|it| !columns.contains(*it)));
+    let check_all_known = |unknown: &[&String]| match unknown.first() {
+        Some(name) => {
+            bail!("no file has a column {name:?} for --ignore; there are {}", listed(&columns))
+        }
+        None => Ok(()),
+    };
+    if !columns.contains(MARKS_COLUMN) {
+        check_all_known(&unknown)?;
     }
     if let Some(name) = &options.as_of {
         let there = listed(&columns);
@@ -108,6 +113,18 @@ pub(super) fn survey(options: &ImportOptions, observer: &dyn Observer) -> Result
             }
         }
     }
+    // Marks may name an attribute that has no column.
+    for source in &sources {
+        if !unknown.is_empty() {
+            source.read(options, &mut |_, row| {
+                for name in row.iter().flat_map(marks::marked_names) {
+                    unknown.retain(|it| ***it != *name);
+                }
+                Ok(())
+            })?;
+        }
+    }
+    check_all_known(&unknown)?;
     survey.notes.iter().for_each(|note| observer.note(note));
     let is_inferred = |(name, it): &(String, ColumnType)| {
         *it != ColumnType::Text && options.as_of.as_ref() != Some(name)
