@@ -12,7 +12,7 @@ use serde::{Deserialize, Serialize};
 use sha2::{Digest, Sha256};
 
 use crate::api::Error;
-use crate::query::{CellRef, EntityState, KeyFilter};
+use crate::query::{Cell, CellRef, EntityState, KeyFilter};
 use crate::{
     Changes, Date, Edit, Key, Position, Transaction, Value, ValueRef, Write, WriteIntent,
     WriteTarget, limits,
@@ -133,6 +133,13 @@ impl Write {
 #[inline]
 pub fn is_marker((name, _, value, _): CellRef<'_>) -> bool {
     value.is_none() && name == MARKER
+}
+
+impl EntityState {
+    /// Its cells as callers are shown them. In an upgrade, a store of release 0.4.0 gives the marker too.
+    pub fn shown_cells(&self) -> impl Iterator<Item = &Cell> {
+        self.cells.iter().filter(|cell| !is_marker(cell.as_ref()))
+    }
 }
 
 impl WriteIntent {

@@ -3,7 +3,7 @@
 use base64::display::Base64Display;
 use base64::engine::general_purpose::STANDARD;
 use meridian_model::api::WriteResult;
-use meridian_model::query::{Change, ChangeEvent, EntityState};
+use meridian_model::query::{Cell, Change, ChangeEvent, EntityState};
 use meridian_model::{Changes, Cluster, Date, Key, Mark, Position, RequestId, ValueRef, Write};
 use serde::ser::SerializeMap;
 use serde::{Serialize, Serializer};
@@ -84,7 +84,7 @@ fn cells(state: &EntityState, lists_marks: bool) -> impl Serialize {
     }
 
     LazyObject(move || {
-        state.cell_refs().filter_map(move |(name, version, found, as_of)| {
+        state.shown_cells().map(Cell::as_ref).filter_map(move |(name, version, found, as_of)| {
             let is_listed = found.is_some() || (lists_marks && as_of.is_some());
             is_listed.then(|| (name, CellJson { value: value(found), version, as_of }))
         })

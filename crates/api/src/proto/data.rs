@@ -135,7 +135,7 @@ impl ProtoField<'_> for Selection {
 impl ProtoMessage<'_> for (Key, EntityState) {
     fn write(&self, out: &mut ProtoWriter<'_>) {
         out.put(1, &self.0);
-        self.1.cells.iter().for_each(|cell| cell.put(2, out));
+        self.1.shown_cells().for_each(|cell| cell.put(2, out));
         out.put(3, &self.1.removed_at);
     }
 
