@@ -318,6 +318,15 @@ fn a_search_with_the_operators_of_a_search_engine_is_invalid() {
         "« frozen fish »",
         "\" frozen fish \"",
         "「冷凍 魚」",
+        "'frozen fish'",
+        "‘frozen fish’",
+        "‚frozen fish‘",
+        "＂frozen fish＂",
+        "'ship's stores'",
+        "\"frozen fish\"?",
+        "+\"frozen fish\"",
+        "\"\"frozen fish\"\"",
+        "\"«frozen» fish\"",
     ];
     for text in operators {
         assert_eq!(check(text), Err(Code::Invalid), "{text}");
@@ -336,6 +345,9 @@ fn a_search_with_the_operators_of_a_search_engine_is_invalid() {
         "Köln–Bergen",
         "fragile? handle",
         "«Aurora» hull",
+        "'s-Hertogenbosch 40' container",
+        "'Aurora' and the owners' cargo",
+        "\"Aurora\"-class hull 20\"",
         "20\", 40\" pipes",
     ];
     for text in prose {

@@ -6,7 +6,13 @@
 use unicode_properties::{GeneralCategory, UnicodeGeneralCategory};
 
 /// Each language pairs these in its own way, so any may open a phrase or close it.
-const QUOTES: [char; 13] = ['"', '“', '”', '„', '‟', '«', '»', '‹', '›', '「', '」', '『', '』'];
+const QUOTES: &str = "\"“”„‟＂«»‹›「」『』";
+/// These are apostrophes too, and stand for feet.
+const SINGLE_QUOTES: &str = "'‘’‚‛＇";
+
+fn is_quote(it: char) -> bool {
+    QUOTES.contains(it) || SINGLE_QUOTES.contains(it)
+}
 
 /// Returns the first part of a search's text that reads as an operator, and what to write instead.
 pub(crate) fn find_operator(text: &str) -> Option<(&str, &'static str)> {
@@ -15,9 +21,9 @@ pub(crate) fn find_operator(text: &str) -> Option<(&str, &'static str)> {
     let mut has_open_quote = false;
     parts().find_map(|part| {
         let bare = part.trim_start_matches('(').trim_end_matches([')', '.', ':']);
-        let closes_phrase = has_open_quote && bare.ends_with(QUOTES);
-        let opened = bare.strip_prefix(QUOTES);
-        has_open_quote |= opened.is_some_and(|rest| !rest.contains(QUOTES));
+        let quoted = part.trim_matches(|it: char| !it.is_alphanumeric() && !is_quote(it));
+        let closes_phrase = has_open_quote && closes_a_quote(quoted);
+        has_open_quote |= leaves_a_quote_open(quoted);
         let advice = if has_several_parts && matches!(bare, "OR" | "AND" | "NOT") {
             "a hit has every word. To look for that word itself, write it in lower case"
         } else if bare.contains('|') && (has_several_parts || bare.contains(char::is_alphanumeric))
@@ -36,13 +42,29 @@ pub(crate) fn find_operator(text: &str) -> Option<(&str, &'static str)> {
     })
 }
 
+/// An apostrophe inside a word closes nothing.
+fn leaves_a_quote_open(part: &str) -> bool {
+    let rest = part.trim_start_matches(is_quote);
+    let opened = part[..part.len() - rest.len()].chars().count();
+    let closes = |&(at, mark): &(usize, &str)| {
+        QUOTES.contains(mark) || !rest[at + mark.len()..].starts_with(char::is_alphanumeric)
+    };
+    opened > rest.match_indices(is_quote).filter(closes).count()
+}
+
+/// `40'` is a length, though `'s-Hertogenbosch` may come before it.
+fn closes_a_quote(part: &str) -> bool {
+    let feet = part.strip_suffix(|it| SINGLE_QUOTES.contains(it));
+    part.ends_with(is_quote) && !feet.is_some_and(|it| it.ends_with(char::is_numeric))
+}
+
 /// A minus sign before a digit belongs to a number, as in `-18°C`.
 fn excludes_a_word(part: &str) -> bool {
     let is_sign = |it: char| {
         matches!(it, '!' | '−') || it.general_category() == GeneralCategory::DashPunctuation
     };
     let rest = part.strip_prefix(is_sign).unwrap_or_default();
-    rest.trim_start_matches(|it| it == '(' || QUOTES.contains(&it)).starts_with(char::is_alphabetic)
+    rest.trim_start_matches(|it| it == '(' || is_quote(it)).starts_with(char::is_alphabetic)
 }
 
 /// An asterisk between two digits is a multiplication sign, as in `120*80`. A question mark stands for
