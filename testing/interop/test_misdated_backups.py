@@ -41,7 +41,8 @@ def test_undated_times_are_refused_after_any_number_of_restores(tmp_path: Path) 
     steps.write_bytes(bytes(4))
     with Cluster.alone(tmp_path / "old", env=stepped_date(steps)) as old:
         first, before = write(old, 0), now(plus=4)
-        assert position_at(old, now(plus=5)) == first
+        # The times that the step goes back over are given up, so `before` must be earlier.
+        assert position_at(old, now(plus=9)) == first
         # The date goes back, so writes are undated until it has caught up.
         steps.write_bytes(b"")
         second = write(old, 1)

@@ -59,6 +59,13 @@ fn a_later_outage_does_not_take_the_blame_for_a_leap() {
     assert_eq!(spans([100..=110, 131..=165, 186..=300, 281..=400]), [[110, 300]]);
 }
 
+// Known issue: restart-hides-a-corrected-date.
+#[test]
+#[should_panic(expected = "an outage takes the blame")]
+fn an_outage_as_long_as_the_step_does_not_clear_a_date_that_was_ahead_from_the_start() {
+    assert_eq!(spans([100..=110, 131..=165, 146..=200]), [[0, 165]], "an outage takes the blame");
+}
+
 #[test]
 fn a_leap_inside_an_outage_is_in_doubt_from_the_outage_on() {
     assert_eq!(spans([100..=110, 900..=950, 931..=990]), [[110, 950]]);
