@@ -44,6 +44,12 @@ Triples are east / central / west, in ms. The least that physics allows a commit
 - [dated-by-a-quorum](dated-by-a-quorum.md): a fold is dated only if a quorum agrees, and nothing guesses about past dates.
 - [a-return-under-load](a-return-under-load.md): bounded catch-up, steadier leadership, and no repeated verdicts.
 - [check-of-the-right-answers](check-of-the-right-answers.md): the independent check of all that.
+- [rules-in-the-fold](rules-in-the-fold.md): a fold states its rules, and the log's hash takes in its verdicts.
+- [erasure-by-position](erasure-by-position.md): which erasures a restore repeats, and which lists it refuses.
+- [clean-copies](clean-copies.md): each copy says how far it is purged.
+- [dates-that-are-put-right](dates-that-are-put-right.md): which times are refused after a wrong date.
+- [one-table-of-doubts](one-table-of-doubts.md): one rule, in every library, for whether a request may have run.
+- [kafka-start-and-checks](kafka-start-and-checks.md): where a connector starts, and how it learns of its brokers.
 - [cost-of-right-answers](cost-of-right-answers.md): what those cost together, in cores and waits.
 - [cost-of-the-second-edition](cost-of-the-second-edition.md): the same for the fixes since 0.2.0.
 
@@ -51,6 +57,8 @@ Triples are east / central / west, in ms. The least that physics allows a commit
 - [faster-failover](faster-failover.md): closed connections, and a timeout that follows a peer's pace.
 - [dialling-and-stopping](dialling-and-stopping.md): names that hang, addresses that are silent, and a stop that drains.
 - [reported-capacity](reported-capacity.md): one allocator in place of twelve controllers. *Two forms failed on real processes before the third.*
+- [places-together](places-together.md): a call takes all its places at once, and holds none while it waits.
+- [slow-is-not-dead](slow-is-not-dead.md), [dials-over-http](dials-over-http.md): why clients no longer bury late gateways in handshakes.
 - [a-hub-in-stages](a-hub-in-stages.md): a hub certifies and reads old records away from the thread that votes.
 - [flat-transactions](flat-transactions.md): transactions are certified where they lie.
 - [window-weight](window-weight.md): a conflict window that keeps its ten seconds at the peak.
@@ -261,9 +269,10 @@ Triples are east / central / west, in ms. The least that physics allows a commit
 - [last-check-of-the-promises](last-check-of-the-promises.md): the independent check of erasure through every interface, of resends across a rebuild, and of all the promises after the last changes.
 - [check-of-the-changed-tests](check-of-the-changed-tests.md): a second reading of the tests that changed after 3f7af937, and of two new rules that decide verdicts.
 - [check-of-the-tests-changed-with-erasure](check-of-the-tests-changed-with-erasure.md): the same for the tests that changed after efe6a0d6, with the races in the new ones.
+- [leads](leads.md): which suspicions about release 0.4.0 were reproduced, and which were ruled out.
 - [checks-from-outside](checks-from-outside.md): what each independent check ran and found, up to 953ad49e.
 
 ## Bugs
 
 Each file in [bugs/](bugs/) says how a bug showed, what caused it, how it was fixed, which test shows it and what that cost.
-[The known issues](../docs/internals/open-bugs.md) lists those that are open, and [cost-of-the-fixes](cost-of-the-fixes.md) adds up the costs.
+[Open bugs](../docs/internals/open-bugs.md) lists those that are open, and [cost-of-the-fixes](cost-of-the-fixes.md) adds up the costs.
