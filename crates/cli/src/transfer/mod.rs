@@ -94,7 +94,7 @@ pub(crate) struct ExportArgs {
     /// Only the entities whose keys start with this
     #[arg(long, value_name = "TEXT", value_parser = syntax::key)]
     prefix: Option<Key>,
-    /// Keep the marks of writes with an as_of, in columns that import understands [default]
+    /// Keep the marks of writes with an as_of, in columns that import understands. This is the default
     #[arg(long)]
     marks: bool,
     /// Leave the marks out, so that a late write would replace any value in a copy
