@@ -46,7 +46,9 @@ impl Backup {
         for shard in self.shards.iter().filter(|shard| shard.may_have_ledger) {
             shard.read_ledger(through, &mut last).with_context(|| shard.location.to_string())?;
         }
-        Ok(last.into_values().collect())
+        let mut records = Vec::from_iter(last.into_values());
+        records.sort_unstable_by(|a, b| a.entity.cmp(&b.entity));
+        Ok(records)
     }
 
     /// Has a restore stage none of these entities' values, since it is to erase them again.
@@ -99,9 +101,19 @@ impl SavedShard {
                 object.scan((group, bytes), erasure::LEDGER_PREFIX, Some(PAST_LEDGER), |row| {
                     let mut state = EntityState::default();
                     state.apply(row.position, &row.to_write());
-                    let found = Erasure::from_ledger(row.entity, &state)
-                        .filter(|it| it.position <= through);
-                    last.extend(found.map(|it| (it.entity.clone(), it)));
+                    let mut cells = [erasure::ENTITY, erasure::ERASED_AT].iter();
+                    match Erasure::from_ledger(row.entity, &state) {
+                        Some(it) if it.position <= through => {
+                            _ = last.insert(row.entity.into(), it)
+                        }
+                        // Nobody can undo a real record. This one was a write through release 0.3.0.
+                        None if state.removed_at.is_some()
+                            || cells.any(|it| state.cell(it).is_some()) =>
+                        {
+                            last.remove(row.entity);
+                        }
+                        _ => {}
+                    }
                 })?;
             }
         }

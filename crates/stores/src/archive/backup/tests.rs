@@ -232,6 +232,33 @@ fn a_write_that_only_looks_like_an_erasure_takes_no_value_from_a_restore() {
 }
 
 #[test]
+fn a_record_of_the_ledger_that_was_removed_is_no_erasure() {
+    use meridian_model::erasure::{ENTITY, ERASED_AT, ledger_key};
+
+    let folder = tempfile::tempdir().unwrap();
+    let old = write_backup(folder.path(), 1, 2);
+    let record = |entity: &str, is_set: bool| {
+        let cells = [(ENTITY, entity), (ERASED_AT, "2027-01-01T00:00:00Z")];
+        let changes = cells.map(|(name, text)| (name, is_set.then_some(ValueRef::String(text))));
+        Write { entity: ledger_key(entity), removed: false, changes: changes.into_iter().collect() }
+    };
+    let removal = Write { removed: true, changes: Default::default(), ..record("b", false) };
+    let (after, written, through) = (Position(2_040), Position(2_041), Position(2_042));
+    let entries = vec![
+        common::entry(written, ["a", "b", "c"].map(|it| record(it, true)).into()),
+        common::entry(through, vec![removal, record("c", false)]),
+    ];
+    let batch = FeedBatch { after, through, entries, ..FeedBatch::default() };
+    old[0].apply(FoldNumber(3), &[batch]).unwrap();
+    old[0].save().unwrap();
+    rewrite_summary(folder.path(), |it| BackupSummary { position: through, ..it });
+    for at in [written, through] {
+        let erasures = open(folder.path()).unwrap().erasures(at).unwrap();
+        assert_eq!(Vec::from_iter(erasures.into_iter().map(|it| it.entity)), ["a"]);
+    }
+}
+
+#[test]
 fn a_restore_into_other_shards_keeps_every_mark() {
     let folder = tempfile::tempdir().unwrap();
     let old = write_backup(folder.path(), 2, UNMARKED_FOLDS + 9);
