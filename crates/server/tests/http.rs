@@ -439,3 +439,13 @@ async fn an_error_is_short_whatever_it_quotes() {
         assert!(status == 400 && bytes < 1_000, "{status}, with a message of {bytes} bytes");
     }
 }
+
+#[tokio::test]
+async fn no_write_passes_an_earlier_one_to_its_entity_that_has_a_reserved_name() {
+    let cluster = TestCluster::start().await;
+    let sets = [("e", "a"), ("e", "_meridian/by"), ("e", "b"), ("other", "b")];
+    let writes = sets.map(|(entity, name)| json!({"entity": entity, "set": {name: 1}}));
+    let answer = post(&cluster, "writes", json!({"writes": writes})).await.1;
+    let codes = answer["results"].as_array().unwrap().iter().map(|it| it["error"]["code"].as_str());
+    assert_eq!(Vec::from_iter(codes), [None, Some("invalid"), Some("invalid"), None]);
+}

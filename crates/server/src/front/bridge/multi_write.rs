@@ -51,7 +51,19 @@ impl SplitWrites {
         sent: Bookmark,
         responder: Responder,
     ) -> impl Iterator<Item = (Call, Responder)> {
-        let Self { mut runs, results, .. } = self;
+        let Self { mut runs, mut results, .. } = self;
+        // A gateway of an earlier release would take this write, and run it after the later ones.
+        let may_yet_run = |(_, write): &(usize, Call)| {
+            write.validate(attributes).is_err() && !write.was_always_invalid(attributes)
+        };
+        for run in &mut runs {
+            let Some(first) = run[..run.len() - 1].iter().position(may_yet_run) else { continue };
+            for (index, _) in run.drain(first + 1..) {
+                let why =
+                    "an earlier write to this entity has a reserved name, and none may pass it";
+                results[index] = Some(Err(Error::invalid(why)));
+            }
+        }
         // An invalid write would fail its whole run, so it goes alone.
         let is_invalid = |(_, write): &mut (usize, Call)| write.validate(attributes).is_err();
         let shared = runs.iter_mut().filter(|run| run.len() > 1);
