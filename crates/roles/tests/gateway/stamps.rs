@@ -155,6 +155,37 @@ fn a_reserved_name_is_not_invalid_in_every_send_since_an_earlier_release_took_it
 }
 
 #[test]
+fn until_an_upgrade_is_finished_a_transaction_that_fails_only_a_later_check_gets_its_first_outcome()
+{
+    use meridian_model::api::Reply;
+    use meridian_model::cluster::ClusterFile;
+    use meridian_model::{Edition, Outcome};
+
+    let mut gateway = TestGateway::new(ClusterFile { edition: Edition::THIRD, ..cluster(3, 1, 1) });
+    hear(&mut gateway, 1, stamp(10, 7), RegionHealth::Open);
+    let mut reserved = set(1);
+    reserved.writes[0].edits[0].0 = "_meridian/a".into();
+    let position = Position(5);
+    for (fold, outcome) in
+        (2..).zip([Outcome::Committed { position }, Outcome::Expired { position }])
+    {
+        gateway.call(with(stamp(1, 1), transact(reserved.clone())));
+        let proposal = gateway.tick().proposals.pop().unwrap();
+        assert_eq!(proposal.deadline, LogTime::ZERO, "it must not be able to run");
+        let verdicts = vec![(proposal.caller.correlation_id, Ok(outcome.clone()))];
+        let mut progress = CertifierProgress { verdicts, ..progress(fold, 10) };
+        progress.head.hash.log = LOG;
+        gateway.hear_hub(progress, metadata(Some(1)));
+        let result = gateway.result().unwrap().map(|it| it.reply);
+        let expected = match outcome {
+            Outcome::Expired { .. } => Err((Code::Invalid, false)),
+            outcome => Ok(Reply::Transact(outcome)),
+        };
+        assert_eq!(result.map_err(|it| (it.code, it.in_every_send)), expected);
+    }
+}
+
+#[test]
 fn a_resend_that_calls_itself_settled_is_invalid_only_in_that_send() {
     let mut gateway = TestGateway::new(cluster(3, 1, 1));
     hear(&mut gateway, 1, stamp(10, 7), RegionHealth::Open);

@@ -2,7 +2,7 @@
 //! takes anything of the gateway.
 
 use meridian_model::api::{Call, CallRequest, Error, PlainWrite};
-use meridian_model::{Bookmark, Instant, Position, limits};
+use meridian_model::{Bookmark, Cluster, Edition, Instant, Position, limits};
 use smallvec::smallvec;
 
 use super::import::Import;
@@ -27,7 +27,7 @@ pub(super) fn open(
 ) -> Result<Box<Entry>, Error> {
     let cluster_id = parts.region.cluster().id();
     let bookmark = bookmark.unwrap_or_else(|| Bookmark::at(cluster_id, Position::ZERO));
-    validate(now, &call, &bookmark, &parts.region)?;
+    let late_fault = validate(now, &call, &bookmark, &parts.region)?;
     if let (Call::Transact { .. } | Call::PipelinedRead { .. }, Some(it)) = (&call, from.connection)
     {
         parts.stores.note_transaction(it);
@@ -60,6 +60,9 @@ pub(super) fn open(
         }
         Call::Writes { writes, ack } => {
             entry.with(Write::new(now, writes.into(), ack, &parts.region))
+        }
+        Call::Transact { idempotency_key, .. } if let Some(fault) = late_fault => {
+            entry.with(Transact::lookup(idempotency_key, fault, cluster))
         }
         Call::Transact { idempotency_key, transaction } => {
             entry.with(Transact::new(idempotency_key, transaction, cluster))
@@ -108,18 +111,21 @@ impl Entry<()> {
     }
 }
 
+/// Returns the fault of a transaction that an earlier release, which lacked that check, may have run.
 fn validate(
     now: Instant,
     call: &Call,
     bookmark: &Bookmark,
     region: &HomeRegion,
-) -> Result<(), Error> {
+) -> Result<Option<Error>, Error> {
     let cluster = region.cluster();
-    call.validate(cluster.attributes()).map_err(|error| Error {
-        in_every_send: is_judged_alike_in_every_send(call, region.view())
-            && call.was_always_invalid(cluster.attributes()),
-        ..error
-    })?;
+    let mut late_fault = call.validate(cluster.attributes()).err();
+    if late_fault.is_some() {
+        call.validate_as_ever(cluster.attributes()).map_err(|error| Error {
+            in_every_send: is_judged_alike_in_every_send(call, region.view()),
+            ..error
+        })?;
+    }
     if let Call::Writes { writes, .. } = call {
         if writes.len() < 2 || writes.iter().any(|it| it.entity != writes[0].entity) {
             return Err(Error::invalid("a gateway takes many writes only if they are a run"));
@@ -137,7 +143,10 @@ fn validate(
     if let Call::Transact { transaction, .. } = call {
         let mut erasures = transaction.writes.iter().filter_map(|intent| intent.erase);
         erasures.try_for_each(|erase| marks::require_erasable(now, erase, region))?;
-        marks::require_rising(transaction)?;
+        late_fault = late_fault.or(marks::require_rising(transaction).err());
+    }
+    if let Some(error) = late_fault.take_if(|_| !may_have_run(call, cluster)) {
+        return Err(error);
     }
     if bookmark.cluster != cluster.id() {
         return Err(Error::invalid("the bookmark or page token is from another cluster"));
@@ -146,7 +155,13 @@ fn validate(
     if bookmark.unmerged.iter().any(|block| block.origin.region.index() >= regions) {
         return Err(Error::invalid("the bookmark names a region that does not exist"));
     }
-    Ok(())
+    Ok(late_fault)
+}
+
+/// Whether it is a transaction that a gateway of an earlier release may just have been sent.
+fn may_have_run(call: &Call, cluster: &Cluster) -> bool {
+    matches!(call, Call::Transact { idempotency_key: Some(_), .. })
+        && cluster.editions().written < Edition::NEWEST
 }
 
 /// A resend may have another `settled_below`. And a request that is not of this log may have run

@@ -24,7 +24,7 @@ impl Machine for Import {
                 cx.call.proceeded = cx.now;
                 let command = (None, Command::Import { recipe: std::mem::take(recipe) });
                 let payload =
-                    cx.log.proposal(command, None, (0, cx.call.deadline), cx.region.view());
+                    cx.log.proposal(command, None, (0, Some(cx.call.deadline)), cx.region.view());
                 *self = Self::Submitted(cx.submit(payload, &ChangeWork::default())?);
             }
             (Self::Submitted(id), Event::Logged(Logged::OverBudget(_))) => {

@@ -16,7 +16,7 @@ use std::ops::Range;
 use std::time::Duration;
 
 use meridian_model::api::{Ack, Error, IdempotencyKey, PlainWrite};
-use meridian_model::{Cluster, Field, Instant, Lane, Peer, Region, Stripe};
+use meridian_model::{Cluster, Field, Instant, Lane, LogTime, Peer, Region, Stripe};
 use meridian_protocol::records::{BatchedWrite, Command, Proposal};
 use meridian_protocol::status::Undecided;
 use meridian_protocol::turns::TurnClaim;
@@ -85,17 +85,18 @@ impl Log {
     }
 
     /// The payload of a command for the certifiers. It must be the next one to be submitted.
+    /// With no deadline it expires at once, unless its id has an outcome already.
     pub(crate) fn proposal(
         &self,
         (key, command): (Option<IdempotencyKey>, Command),
         turn_claim: Option<TurnClaim>,
-        (budget, deadline): (usize, Instant),
+        (budget, deadline): (usize, Option<Instant>),
         view: &RegionState,
     ) -> Payload {
         let proposal = Proposal {
             caller: self.submitter.caller(turn_claim),
             idempotency_key: key.unwrap_or_else(|| self.submitter.idempotency_key(0, view.stamp())),
-            deadline: view.log_time(deadline),
+            deadline: deadline.map_or(LogTime::ZERO, |it| view.log_time(it)),
             budget: budget as u32,
             command,
         };

@@ -14,7 +14,7 @@ mod pre_read;
 mod turn;
 
 use meridian_flow::Claim;
-use meridian_model::api::{At, IdempotencyKey, Reply};
+use meridian_model::api::{At, Error, IdempotencyKey, Reply};
 use meridian_model::query::{QueryAnswer, QueryError};
 use meridian_model::{Cluster, Outcome, Position, Stripe, Transaction, cost};
 use meridian_protocol::CorrelationId;
@@ -44,6 +44,8 @@ pub(super) struct Transact {
     has_read_again: bool,
     /// Its pre-read was too large, and is repeated at the latest position.
     needs_latest: bool,
+    /// Why it may not run, if it only [asks what became of its id](Self::lookup).
+    fault: Option<Box<Error>>,
     state: State,
 }
 
@@ -78,8 +80,15 @@ impl Transact {
             repeats: Repeats::default(),
             has_read_again: false,
             needs_latest: false,
+            fault: None,
             state: State::CatchingUp,
         }
+    }
+
+    /// Gets the first outcome of a transaction that this build would not run, or else its `fault`.
+    /// It proposes an empty one under the same id and fingerprint, which is overdue already.
+    pub(super) fn lookup(key: Option<IdempotencyKey>, fault: Error, cluster: &Cluster) -> Self {
+        Self { fault: Some(fault.into()), ..Self::new(key, Transaction::default(), cluster) }
     }
 
     /// Goes as far towards the log as it can without waiting.
@@ -261,7 +270,7 @@ impl Transact {
             transaction.record_erasures(date.ok_or_else(undated)?);
         }
         let command = (self.key.take(), Command::Transact { transaction, pre_read });
-        let limits = (self.work.cost, cx.call.deadline);
+        let limits = (self.work.cost, self.fault.is_none().then_some(cx.call.deadline));
         let payload = cx.log.proposal(command, self.turn.claim(), limits, cx.region.view());
         let id = cx.submit(payload, &self.work)?;
         self.enter(State::Submitted(id), cx);
@@ -342,6 +351,11 @@ impl Machine for Transact {
                 };
             }
             (&mut State::Submitted(id), event) => match event {
+                Event::Logged(Logged::Certified(Outcome::Expired { .. }))
+                    if let Some(fault) = self.fault.take() =>
+                {
+                    return Err(*fault);
+                }
                 Event::Logged(Logged::Certified(outcome)) => {
                     return Ok(self.on_verdict(id, outcome, cx));
                 }
