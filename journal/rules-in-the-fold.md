@@ -27,7 +27,7 @@ So the answer is a constant of the cluster for as long as this build runs it, an
 
 **What can be known of the folds of edition 2 in a cluster that 0.4.0 upgraded.** Their beginning was decided by 0.3.0, their end by 0.4.0, and their middle by both. No fold shows which.
 But this build makes a verdict again only if no tape that it can reach has it. That is true only of the last folds before a stop, and every node ran 0.4.0 before the upgrade could finish.
-A hub that is over 128 folds behind only copies. So rules 3 are right for all that it can meet. A hub whose configuration is stale learns the log's before it certifies any fold that follows the change.
+A hub that is behind [only copies](bugs/clean-stop-splits-a-verdict.md) such verdicts. So rules 3 are right for all that it can meet. A hub whose configuration is stale learns the log's before it certifies any fold that follows the change.
 
 Such a hub can *adopt* verdict batches sooner, and a bare node always starts from its cluster file. It would then miss an erasure, and keep values that the other hubs have dropped.
 So the certifier sets aside the markers that it meets under rules 2, and takes them for erasures if it learns that the rules were 3.
@@ -53,7 +53,7 @@ A node asks before its roles start, for up to 0.5 s, and goes on asking the sile
 
 The last row cannot be mended. Take one folder of 0.3.0, start it with either release, send the same transaction, and kill the node between the answer and the write of the verdict batch.
 Both releases have then written the same records in the same formats, and one has said `committed` and the other `declined`. No function of the folder gives both.
-Refusing to start would refuse the first row too, which is the documented upgrade. Committing loses no data. The changelog therefore asks for the upgrade to be finished first, and `SIGTERM` avoids it too.
+Refusing to start would refuse the first row too, which is the documented upgrade. Committing loses no data. The changelog therefore asks for the upgrade to be finished first.
 
 ## Comparing verdicts
 | option | what it needs |

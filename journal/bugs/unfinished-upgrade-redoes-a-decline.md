@@ -6,7 +6,7 @@
 The developer who gave folds [their rules](../rules-in-the-fold.md) foresaw it, and then tried it. One node of 0.3.0 was started with 0.4.0, and its upgrade was not finished. It declined 50 payments that wrote through a pointer to `_meridian/log`.
 It was killed, and started with this build. One payment had then taken effect. After `SIGTERM` none had, nor after a kill once the upgrade had been finished.
 
-It needs every node to go from an unfinished 0.4.0 to this build at once. While one node of 0.4.0 answers, this build refuses to start.
+It needs every node to go from an unfinished 0.4.0 to this build at once. A hub that had [stopped before the others](clean-stop-splits-a-verdict.md), and hears no offer of their verdicts, can do the same. While one node of 0.4.0 answers, this build refuses to start.
 
 ## Cause
 A verdict is answered before its batch is on disk. Under edition 2 this build makes it again by the rules of 0.3.0, and nothing in the folder says that 0.4.0 ran last.

@@ -7,8 +7,8 @@ use std::time::Duration;
 use anyhow::{Context, Result, bail, ensure};
 use meridian_model::cluster::Change;
 use meridian_model::{Cluster, Edition, Key, Position, StoreKind, erasure};
-use meridian_protocol::AdminCommand;
 use meridian_protocol::status::LogCheck;
+use meridian_protocol::{AdminCommand, RegionHealth};
 use meridian_server::LOOKALIKES_PATH;
 use meridian_server::backups::ArchiveCopy;
 use meridian_steward::{Upgrade, UpgradePhase, UpgradeStep};
@@ -148,6 +148,15 @@ async fn require_no_lookalikes(cluster: &Arc<Cluster>) -> Result<()> {
 }
 
 async fn lookalikes(cluster: &Arc<Cluster>) -> Result<BTreeSet<Key>> {
+    // A region's backlog is in no archive yet.
+    let began = Instant::now();
+    loop {
+        let status = ClusterStatus::take(cluster).await;
+        let is_open = |it| status.hubs(it).any(|hub| hub.health == RegionHealth::Open);
+        let Some(closed) = cluster.regions().find(|it| !is_open(*it)) else { break };
+        ensure!(began.elapsed() < PATIENCE, "{} must first be open", cluster.region_name(closed));
+        sleep(POLL).await;
+    }
     let end = latest(cluster).await?.position;
     let search = async |shard| {
         let began = Instant::now();

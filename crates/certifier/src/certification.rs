@@ -73,6 +73,11 @@ impl Certification {
         &self.batch.layout
     }
 
+    /// Whether it has a verdict to make, by rules that its fold does not state.
+    pub fn assumes_rules(&self) -> bool {
+        self.batch.rules.is_none() && self.batch.proposals.iter().any(|(.., it)| it.count > 0)
+    }
+
     /// The stripes whose screens have yet to answer.
     pub fn unanswered(&self) -> &[Stripe] {
         &self.unanswered

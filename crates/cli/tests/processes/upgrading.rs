@@ -2,16 +2,20 @@
 
 use std::process::Stdio;
 
-use meridian_admin::http;
-use meridian_model::cluster::{Amendment, Change};
-use meridian_model::{Edition, Format};
+use meridian_admin::{ClusterStatus, http, wait_for};
+use meridian_model::cluster::{Amendment, Change, ClusterFile};
+use meridian_model::{Cluster, Edition, Format, Region};
+use meridian_protocol::RegionHealth;
 use meridian_server::{AMENDMENT_PATH, Hello};
+use rustix::process::Signal;
 use serde_json::{Value, json};
 use tokio::io::AsyncWriteExt;
 use tokio::net::TcpListener;
 
 use super::configuration::{EVERYTHING, Site};
-use super::harness::{HttpGateway, RunningCommand, TIMEOUT, eventually, meridian, run};
+use super::harness::{
+    DemoProcess, HttpGateway, RunningCommand, TIMEOUT, eventually, meridian, run,
+};
 
 async fn write_through_pointer(gateway: &HttpGateway, key: &str) -> Value {
     gateway.ok("write", json!({"entity": "order", "set": {"log": key}})).await;
@@ -36,6 +40,21 @@ async fn a_pointer_reaches_reserved_keys_until_the_upgrade_is_finished_and_its_c
     }
 }
 
+/// The planted mistake stands for a release whose rules are not those that the hub assumes.
+#[tokio::test]
+async fn a_hub_that_was_away_takes_the_verdicts_that_the_others_gave_before_edition_4() {
+    let mut site = Site::found_in(Edition::THIRD, &[EVERYTHING; 3]).await;
+    for _ in 0..3 {
+        site.running.remove(&2);
+        for _ in 0..3 {
+            assert_eq!(write_through_pointer(&site.gateway(0), "_meridian/log").await, "declined");
+        }
+        site.start_with(2, &[("MERIDIAN_PLANTED", "PointIntoLedger")]);
+        wait_for(&site.cluster, TIMEOUT, ClusterStatus::is_healthy).await.unwrap();
+        site.command("verify").await;
+    }
+}
+
 #[tokio::test]
 async fn a_write_that_would_pass_for_an_erasure_must_be_vouched_for() {
     let site = Site::found_in(Edition::SECOND, &[EVERYTHING]).await;
@@ -44,6 +63,26 @@ async fn a_write_that_would_pass_for_an_erasure_must_be_vouched_for() {
     assert!(code == 1 && said.contains(r#"those to "_meridian/erased/x"."#), "{said}");
     assert_eq!(site.configuration(0).await.editions().required, Edition::SECOND);
     assert_eq!(site.command("upgrade finish --vouch").await["edition"], Edition::NEWEST.0);
+}
+
+#[tokio::test]
+async fn an_upgrade_from_edition_2_does_not_begin_to_finish_while_a_region_may_have_a_backlog() {
+    let mut demo = DemoProcess::with("--idle");
+    assert!(demo.process.stop(Signal::TERM));
+    let file = ClusterFile { edition: Edition::SECOND, ..demo.cluster.file().clone() };
+    std::fs::remove_dir_all(demo.path("")).unwrap();
+    std::fs::create_dir(demo.path("")).unwrap();
+    std::fs::write(demo.path("cluster.toml"), Cluster::new(file).unwrap().to_toml()).unwrap();
+    demo.resume();
+    demo.fault("cut west");
+    let is_cut_off = |status: &ClusterStatus| {
+        status.hubs(Region(2)).all(|hub| hub.health == RegionHealth::CutOff)
+    };
+    wait_for(&demo.cluster, TIMEOUT, is_cut_off).await.unwrap();
+    let (code, said) = run(demo.root.path(), "upgrade finish");
+    assert!(code == 1 && said.contains("west must first be open"), "{said}");
+    demo.heal().await;
+    assert_eq!(demo.command("upgrade finish")["edition"], Edition::NEWEST.0);
 }
 
 /// That is what `upgrade finish` asks for in the earlier releases.
@@ -65,6 +104,18 @@ async fn greet(listener: TcpListener, reads: Edition, writes: Edition) {
         let ours = Hello { from: "n2".into(), to, ..theirs };
         let _ = socket.write_all(&ours.to_bytes_of(Format::Peer.version_in(writes))).await;
     }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_node_of_release_0_4_0_that_has_missed_the_finish_stops_no_other() {
+    let mut site = Site::found_in(Edition::SECOND, &[EVERYTHING; 3]).await;
+    site.running.clear();
+    for (node, writes) in [(1, Edition::SECOND), (2, Edition::THIRD)] {
+        let listener = TcpListener::bind(&site.cluster.nodes()[node].peer).await.unwrap();
+        tokio::spawn(greet(listener, Edition::THIRD, writes));
+    }
+    site.start([0]);
+    assert_eq!(site.configuration(0).await.id(), site.cluster.id());
 }
 
 #[tokio::test(flavor = "multi_thread")]

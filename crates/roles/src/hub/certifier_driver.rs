@@ -61,6 +61,8 @@ const LATER_TIMEOUT: Duration = Duration::from_millis(100);
 const REPEATED_CERTIFICATIONS: usize = 8;
 /// A costly request gets this much longer for each byte of its transactions' budgets.
 const TIMEOUT_PER_BYTE: Duration = Duration::from_nanos(20);
+/// This long after its start, a hub has heard how far the others that it can reach have certified.
+const OFFERS_HEARD_AFTER: Duration = Duration::from_secs(1);
 
 struct PendingCertification {
     certification: Certification,
@@ -115,6 +117,10 @@ pub(super) struct CertifierDriver {
     /// The last rebase that was offered: its source, its base and its checkpoint.
     rebase: Option<(Peer, Index, (Index, Bytes))>,
     is_busy: bool,
+    /// From when it knows whether it is behind; `None` until its first tick.
+    has_offers_from: Option<Instant>,
+    /// Some other hub may have certified the next fold, as of this tick.
+    may_be_behind: bool,
 }
 
 impl CertifierDriver {
@@ -146,6 +152,8 @@ impl CertifierDriver {
             copies: VecDeque::new(),
             rebase: None,
             is_busy: false,
+            has_offers_from: None,
+            may_be_behind: true,
             cluster,
         };
         let core = driver.tape.checkpoint().map(|(_, state)| Certifier::restore(state));
@@ -324,6 +332,10 @@ impl CertifierDriver {
         disk: &mut DiskQueue,
     ) -> Vec<FoldTask> {
         self.is_busy = false;
+        let has_offers_from = *self.has_offers_from.get_or_insert(now + OFFERS_HEARD_AFTER);
+        let is_alone = hubs(&self.cluster).nth(1).is_none();
+        self.may_be_behind = (now < has_offers_from && !is_alone)
+            || self.follower.offered_head(now) > Some(self.last_staged().into());
         let Some(stage) = stage else {
             self.open_certifications(inputs);
             return Vec::new();
@@ -427,14 +439,18 @@ impl CertifierDriver {
     }
 
     fn is_behind(&self) -> bool {
+        let waits_for_copy = |next: &PendingCertification| next.certification.assumes_rules();
         self.tape.head() < self.follower.recent_head().max(self.checkpointed())
+            || (self.may_be_behind && self.pending.front().is_some_and(waits_for_copy))
     }
 
     /// Screens keep two windows. Waiting for the horizon to be synced means that a certifier that
     /// crashes comes back less than one window behind them, so they can still answer it.
     fn can_certify(&self, next: &PendingCertification) -> bool {
         let is_synced = Index::from(next.certification.horizon.fold) <= self.tape.synced();
-        next.is_ready() && (is_synced || Bug::OutrunOwnDisk.is_planted())
+        // An earlier release may have gone by other rules than this hub assumes. Its verdicts stand.
+        let must_copy = self.may_be_behind && next.certification.assumes_rules();
+        next.is_ready() && !must_copy && (is_synced || Bug::OutrunOwnDisk.is_planted())
     }
 
     fn certify(&mut self, disk: &mut DiskQueue) -> Option<NextFold> {
