@@ -11,7 +11,7 @@ A hub that was a little behind certified in preference to copying. The folds did
 If a fold with a transaction states no rules, a hub copies its verdicts whenever another offers them. For its first second it certifies no such fold, since it has yet to hear the offers.
 
 ## Test
-[`upgrading.rs`](../../crates/cli/tests/processes/upgrading.rs): `a_hub_that_was_away_takes_the_verdicts_that_the_others_gave_before_edition_4`.
+[`upgrading.rs`](../../crates/cli/tests/processes/upgrading.rs): `a_hub_that_was_away_takes_the_verdicts_that_the_others_gave_before_edition_4`. It is a race, and failed in four of six runs without the fix.
 
 ## What remains
 A hub that can fetch such folds, but hears no offer of their verdicts, still makes them again. That is [the open bug](unfinished-upgrade-redoes-a-decline.md), and has the same way round.

@@ -86,6 +86,14 @@ impl DemoProcess {
         (self.process, self.cluster) = Self::launch(self.root.path(), "");
     }
 
+    /// It resumes with no load.
+    pub(crate) fn resume_with(&mut self, variables: &[(&str, &str)]) {
+        let mut command = meridian(self.root.path(), &own_demo("--idle --json"));
+        command.envs(variables.iter().copied());
+        self.process = RunningCommand::when_ready(command).0;
+        self.cluster = read_cluster(&self.path("cluster.toml"));
+    }
+
     fn launch(root: &Path, arguments: &str) -> (RunningCommand, Arc<Cluster>) {
         let (process, _) = RunningCommand::until_ready(root, &own_demo(arguments));
         (process, read_cluster(&root.join("meridian-demo/cluster.toml")))

@@ -17,6 +17,17 @@ use super::harness::{
     DemoProcess, HttpGateway, RunningCommand, TIMEOUT, eventually, meridian, run,
 };
 
+fn demo_in(edition: Edition) -> DemoProcess {
+    let mut demo = DemoProcess::with("--idle");
+    assert!(demo.process.stop(Signal::TERM));
+    let file = ClusterFile { edition, ..demo.cluster.file().clone() };
+    std::fs::remove_dir_all(demo.path("")).unwrap();
+    std::fs::create_dir(demo.path("")).unwrap();
+    std::fs::write(demo.path("cluster.toml"), Cluster::new(file).unwrap().to_toml()).unwrap();
+    demo.resume_with(&[]);
+    demo
+}
+
 async fn write_through_pointer(gateway: &HttpGateway, key: &str) -> Value {
     gateway.ok("write", json!({"entity": "order", "set": {"log": key}})).await;
     let pointer = json!({"from": {"entity": "order", "attribute": "log"}});
@@ -43,16 +54,21 @@ async fn a_pointer_reaches_reserved_keys_until_the_upgrade_is_finished_and_its_c
 /// The planted mistake stands for a release whose rules are not those that the hub assumes.
 #[tokio::test]
 async fn a_hub_that_was_away_takes_the_verdicts_that_the_others_gave_before_edition_4() {
-    let mut site = Site::found_in(Edition::THIRD, &[EVERYTHING; 3]).await;
-    for _ in 0..3 {
-        site.running.remove(&2);
-        for _ in 0..3 {
-            assert_eq!(write_through_pointer(&site.gateway(0), "_meridian/log").await, "declined");
+    let mut demo = demo_in(Edition::THIRD);
+    let gateway = demo.gateway("east-2");
+    let decline = async |times: usize| {
+        for _ in 0..times {
+            assert_eq!(write_through_pointer(&gateway, "_meridian/log").await, "declined");
         }
-        site.start_with(2, &[("MERIDIAN_PLANTED", "PointIntoLedger")]);
-        wait_for(&site.cluster, TIMEOUT, ClusterStatus::is_healthy).await.unwrap();
-        site.command("verify").await;
-    }
+    };
+    decline(3).await;
+    demo.fault("kill west");
+    futures_util::future::join_all((0..10).map(|_| decline(4))).await;
+    assert!(demo.process.stop(Signal::TERM));
+    demo.resume_with(&[("MERIDIAN_PLANTED", "PointIntoLedger")]);
+    demo.heal().await;
+    demo.command("verify");
+    assert_eq!(write_through_pointer(&demo.gateway("east-2"), "_meridian/log").await, "committed");
 }
 
 #[tokio::test]
@@ -67,13 +83,7 @@ async fn a_write_that_would_pass_for_an_erasure_must_be_vouched_for() {
 
 #[tokio::test]
 async fn an_upgrade_from_edition_2_does_not_begin_to_finish_while_a_region_may_have_a_backlog() {
-    let mut demo = DemoProcess::with("--idle");
-    assert!(demo.process.stop(Signal::TERM));
-    let file = ClusterFile { edition: Edition::SECOND, ..demo.cluster.file().clone() };
-    std::fs::remove_dir_all(demo.path("")).unwrap();
-    std::fs::create_dir(demo.path("")).unwrap();
-    std::fs::write(demo.path("cluster.toml"), Cluster::new(file).unwrap().to_toml()).unwrap();
-    demo.resume();
+    let demo = demo_in(Edition::SECOND);
     demo.fault("cut west");
     let is_cut_off = |status: &ClusterStatus| {
         status.hubs(Region(2)).all(|hub| hub.health == RegionHealth::CutOff)
