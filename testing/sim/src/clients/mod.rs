@@ -376,5 +376,9 @@ pub(crate) fn is_about_quota(error: &Error) -> bool {
 
 /// Whether this error would be the same for any resend, to the end of the run.
 fn is_final(error: &Error) -> bool {
-    error.code == Code::TooOld || is_about_reuse(error) || is_about_quota(error)
+    let has_falling_marks = error.message.contains("is lower than an earlier one");
+    error.code == Code::TooOld
+        || is_about_reuse(error)
+        || is_about_quota(error)
+        || has_falling_marks
 }
