@@ -18,4 +18,4 @@ Once, on real processes, the 640 entities passed through 16 shares in a worker w
 
 ## Cost
 The ordinary path was counted, and not timed: it builds two maps of an offset for each batch, where it built one for each record, and reads the clock three more times for each entry.
-An entry of over 1 MiB may span Kafka transactions. One that passes the watch's limit costs two new watches and a read for each entity. A large entity in a snapshot is fetched twice. An earlier plugin ignores the offset's new fields, so going back to one in the middle of a large entry repeats part of it.
+An entry of over 1 MiB may span Kafka transactions. One that passes the watch's limit costs two new watches and a read for each entity. A large entity in a snapshot is fetched twice. An earlier plugin [refuses an offset](old-worker-cuts-a-state-short.md) that has the new fields.

@@ -36,10 +36,12 @@ final class KafkaCheck {
 
   private final Admin admin;
   private final String topic;
+  private final int namedPartitions;
 
-  private KafkaCheck(Admin admin, String topic) {
+  KafkaCheck(Admin admin, Settings settings) {
     this.admin = admin;
-    this.topic = topic;
+    this.topic = settings.topic();
+    this.namedPartitions = settings.partitions();
   }
 
   /** Checks until the thread is interrupted, and tells of each check that passes. */
@@ -51,10 +53,10 @@ final class KafkaCheck {
       passed.run();
       return;
     }
-    var check = new KafkaCheck(admin.get(), settings.topic());
+    var check = new KafkaCheck(admin.get(), settings);
     while (true) {
       try {
-        Optional<String> refusal = check.describe().refusal(settings);
+        Optional<String> refusal = check.describe(check.faultyBroker()).refusal(settings);
         if (refusal.isPresent()) {
           LOG.error(refusal.get());
           throw new ConnectException(refusal.get());
@@ -89,14 +91,23 @@ final class KafkaCheck {
     return field.get(owner);
   }
 
-  private Destination describe() throws InterruptedException {
-    OptionalInt faultyBroker = faultyBroker();
+  Destination describe(OptionalInt faultyBroker) throws InterruptedException {
     try {
-      var description = answer(admin.describeTopics(List.of(topic)).allTopicNames()).get(topic);
-      return new Destination(
-          faultyBroker, OptionalInt.of(description.partitions().size()), cleanupPolicy());
+      return new Destination(faultyBroker, OptionalInt.of(partitions()), cleanupPolicy());
     } catch (UnknownTopicOrPartitionException e) {
       return new Destination(faultyBroker, OptionalInt.empty(), Optional.empty());
+    }
+  }
+
+  /**
+   * Only the producer needs a right on the topic. If the admin has none, the setting is trusted.
+   */
+  private int partitions() throws InterruptedException {
+    try {
+      var description = answer(admin.describeTopics(List.of(topic)).allTopicNames()).get(topic);
+      return description.partitions().size();
+    } catch (TopicAuthorizationException e) {
+      return namedPartitions;
     }
   }
 

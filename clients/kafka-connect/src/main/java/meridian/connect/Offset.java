@@ -27,6 +27,13 @@ record Offset(
   private static final String POSITION = "position";
   private static final String PAGE = "page";
   private static final String BOOKMARK = "bookmark";
+
+  /**
+   * The bookmark's name inside an entry or an entity. The plugin of 0.4.0 refuses such an offset,
+   * from which it would repeat writes, or send the rest of an entity as its whole state.
+   */
+  private static final String BOOKMARK_WITHIN = "bookmark_within";
+
   private static final String WRITES_SENT = "writes_sent";
   private static final String ENTITY_SENT = "entity_sent";
   private static final String TIMESTAMP = "timestamp_ms";
@@ -63,13 +70,13 @@ record Offset(
     return offsets;
   }
 
-  private static Offset fromMap(Map<String, Object> fields, String fixedSettings) {
+  static Offset fromMap(Map<String, Object> fields, String fixedSettings) {
     if (!fixedSettings.equals(fields.get(SETTINGS))) {
       throw new ConnectException(
           "The saved offsets are for (%s), and not for (%s). Put those settings back, or start a new connector with a new topic."
               .formatted(fields.get(SETTINGS), fixedSettings));
     }
-    if (fields.get(BOOKMARK) instanceof String bookmark
+    if (fields.getOrDefault(BOOKMARK_WITHIN, fields.get(BOOKMARK)) instanceof String bookmark
         && fields.get(COMPLETE_AT) instanceof Number completeAt
         && fields.getOrDefault(TIMESTAMP, 0) instanceof Number timestamp
         && fields.getOrDefault(WRITES_SENT, 0) instanceof Number writesSent
@@ -107,7 +114,8 @@ record Offset(
     if (!entitySent.isEmpty()) {
       fields.put(ENTITY_SENT, entitySent);
     }
-    fields.put(BOOKMARK, bookmarkOf(cursor));
+    boolean isWithin = writesSent > 0 || !entitySent.isEmpty();
+    fields.put(isWithin ? BOOKMARK_WITHIN : BOOKMARK, bookmarkOf(cursor));
     fields.put(COMPLETE_AT, completeAt.toEpochMilli());
     fields.put(TIMESTAMP, timestamp);
     fields.put(SETTINGS, fixedSettings);
