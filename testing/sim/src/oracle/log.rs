@@ -129,7 +129,7 @@ impl GlobalLog {
     ) -> Vec<BlockId> {
         assert_eq!(number, self.fold.next(), "folds become final in order");
         self.fold = number;
-        let (fold, Trailing(rules)): FoldRecord =
+        let FoldRecord(fold, Trailing(rules)) =
             self.durable(records, (TapeId::Folds, None), number);
         let in_order = fold.through.is_empty() || fold.time >= self.time;
         assert!(in_order, "log time goes back in fold {number}");
