@@ -323,6 +323,8 @@ fn a_search_with_the_operators_of_a_search_engine_is_invalid() {
         "‚frozen fish‘",
         "＂frozen fish＂",
         "'ship's stores'",
+        "\"40' container\"",
+        "“drivers’ lounge”",
         "\"frozen fish\"?",
         "+\"frozen fish\"",
         "\"\"frozen fish\"\"",

@@ -42,14 +42,17 @@ pub(crate) fn find_operator(text: &str) -> Option<(&str, &'static str)> {
     })
 }
 
-/// An apostrophe inside a word closes nothing.
+/// A single mark closes no double one, and an apostrophe inside a word closes nothing.
 fn leaves_a_quote_open(part: &str) -> bool {
     let rest = part.trim_start_matches(is_quote);
-    let opened = part[..part.len() - rest.len()].chars().count();
     let closes = |&(at, mark): &(usize, &str)| {
         QUOTES.contains(mark) || !rest[at + mark.len()..].starts_with(char::is_alphanumeric)
     };
-    opened > rest.match_indices(is_quote).filter(closes).count()
+    [QUOTES, SINGLE_QUOTES].into_iter().any(|marks| {
+        let is_mark = |it: char| marks.contains(it);
+        let opened = part[..part.len() - rest.len()].matches(is_mark).count();
+        opened > rest.match_indices(is_mark).filter(closes).count()
+    })
 }
 
 /// `40'` is a length, though `'s-Hertogenbosch` may come before it.
