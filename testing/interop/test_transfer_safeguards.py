@@ -42,6 +42,21 @@ def test_a_file_whose_contents_come_back_is_written_again(node: Cluster) -> None
         assert values(node, "s/") == {"1": {"state": state}}
 
 
+def test_an_import_that_other_contents_have_overtaken_does_not_go_on(node: Cluster) -> None:
+    arguments = "import", "a.csv", "--key=id", "--prefix=s/"
+    Path("a.csv").write_text("id,state\n1,open\n")
+    # With its result lost, it stays unfinished.
+    with Path("/dev/full").open("w") as full:
+        subprocess.run([BINARY, *arguments, "--cluster", node.file], stdout=full, timeout=PATIENCE)
+    assert values(node, "s/") == {"1": {"state": "open"}}
+    Path("a.csv").write_text("id,state\n1,closed\n")
+    node.run(*arguments)
+    Path("a.csv").write_text("id,state\n1,open\n")
+    assert "imported with other contents" in failure(node, *arguments)
+    node.run(*arguments, "--restart")
+    assert values(node, "s/") == {"1": {"state": "open"}}
+
+
 def test_an_import_that_has_left_out_erased_keys_cannot_go_on_as_if_it_had_not(
     node: Cluster,
 ) -> None:

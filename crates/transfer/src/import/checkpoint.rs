@@ -50,6 +50,9 @@ pub(super) struct Progress {
     /// The rows of erased keys are written, and not only counted as acked.
     #[serde(default)]
     writes_erased: bool,
+    /// It is unfinished, and its files have since been imported with other contents.
+    #[serde(default)]
+    is_overtaken: bool,
     /// The same for any contents of the same files, with the same options and in the same cluster.
     #[serde(default)]
     job: u64,
@@ -113,6 +116,7 @@ impl Checkpoint {
             is_restarted: resume.restart,
             is_finished: false,
             writes_erased,
+            is_overtaken: false,
             job,
             call_writes: call_writes(resume.ids_kib),
             acked: [0; PARTITIONS],
@@ -199,8 +203,16 @@ impl Checkpoint {
         for entry in fs::read_dir(self.path.with_file_name("."))? {
             let path = entry?.path();
             let is_other = is_progress(&path, "import-") && !is_progress(&path, &self.stem);
-            if is_other && saved_at(&path).is_some_and(|it| it.is_finished && it.job == job) {
-                remove(&path)?;
+            let earlier = is_other.then(|| saved_at(&path)).flatten();
+            match earlier.filter(|it| it.job == job && !it.is_overtaken) {
+                Some(it) if it.is_finished => remove(&path)?,
+                Some(it) if it.has_begun() => {
+                    let overtaken = serde_json::to_vec(&Progress { is_overtaken: true, ..it })?;
+                    OutputVolume
+                        .replace(&path, &overtaken)
+                        .with_context(|| format!("cannot write {}", path.display()))?;
+                }
+                _ => {}
             }
         }
         Ok(())
@@ -293,6 +305,11 @@ impl Progress {
             !LogId::conflict(self.bookmark.log, now.log),
             "the cluster has been restored or founded again since this import began, and may have \
              some of its rows; {RESTART_ADVICE}"
+        );
+        ensure!(
+            !self.is_overtaken,
+            "since this import stopped, the same files have been imported with other contents, which \
+             may have replaced its rows; {RESTART_ADVICE}"
         );
         let release = &self.release;
         ensure!(
