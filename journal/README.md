@@ -104,6 +104,7 @@ Triples are east / central / west, in ms. The least that physics allows a commit
 - [check-of-shards-and-queries](check-of-shards-and-queries.md): the independent check of these, and of reshards and upgrades.
 
 ## Results
+- [cost-of-the-fourth-edition](cost-of-the-fourth-edition.md): cores and waits against 0.4.0, in alternating runs.
 - [cost-of-the-third-edition](cost-of-the-third-edition.md): cores, waits and chains against 0.3.0, in alternating runs.
 - [the-advised-cluster-at-the-peak](the-advised-cluster-at-the-peak.md): 99 machines, before and after clients spread over more gateways; and where the cores go now.
 - [the-peak-on-small-machines](the-peak-on-small-machines.md): 135 machines of two cores are short of gateways.
