@@ -3,6 +3,7 @@
 import shutil
 import subprocess
 import threading
+import time
 import tomllib
 from collections.abc import Callable
 from contextlib import ExitStack
@@ -71,6 +72,45 @@ def test_a_node_that_is_rolled_back_cleans_itself_and_is_overdue_until_then(
     shutil.rmtree(folder / "hub.lost")
     cluster.run("verify")
     assert cluster.run(*ON_TIME)["unpurged"] == 0
+
+
+def test_a_node_with_only_stores_is_clean_at_once_and_verify_waits_once_it_is_removed(
+    tmp_path: Path, stack: ExitStack
+) -> None:
+    cluster = Small(tmp_path, stack, "", edition=4)
+    roles = cluster.nodes["main"]["roles"]
+    nodes = [cluster.main, *(cluster.add(name, roles=roles) for name in "bc")]
+    stores = [cluster.add("d", roles=["kv/0"]), cluster.add("e", roles=["kv/1"])]
+    cluster.describe(["main", *"bcde"])
+    cluster.file.write_text(cluster.file.read_text().replace("replicas = 1", "replicas = 3"))
+    last = [stack.enter_context(node) for node in stores + nodes][-1]
+    cluster.run("init", "--found")
+    client = cluster.client()
+    settled(client, lambda: client.write(update("person/7").set(email="erased")))
+    settled(client, lambda: client.erase("person/7"))
+    eventually("it is healthy", lambda: is_healthy(cluster))
+    cluster.run("purge", "--through", "now")
+    assert cluster.run(*ON_TIME)["unpurged"] == 0
+
+    remove(cluster, "e")
+    last.kill()
+    shutil.rmtree(tmp_path / "c")
+    last.start()
+    eventually("it has rejoined", lambda: is_healthy(cluster))
+    # Its new logs have yet to be marked as clean.
+    cluster.run("verify")
+
+
+def test_a_transaction_that_is_repeated_without_its_stamp_runs_after_a_purge(
+    tmp_path: Path,
+) -> None:
+    with Cluster.alone(tmp_path) as node:
+        node.client().write(update("person/7").set(email="erased"))
+        node.client().erase("person/7")
+        node.run("purge", "--through", "now")
+        repeat = "transact", "--add", "counter.n=1", "--id", f"cli-{int(time.time())}.0.0-lost:1"
+        assert node.run(*repeat)["position"] == node.run(*repeat)["position"]
+        assert node.client().read(["counter"], latest=True)["counter"] == {"n": 1}
 
 
 def test_a_resend_from_before_a_purge_logs_no_value(tmp_path: Path) -> None:

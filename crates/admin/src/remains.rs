@@ -38,7 +38,7 @@ pub async fn lasting_remains(
         // This also keeps an idle log moving.
         let status = ClusterStatus::take(cluster).await;
         let left = remains(&status.cluster).await;
-        let is_stuck = !left.obstacles.is_empty() || status.silent().next().is_some();
+        let is_stuck = !left.obstacles.is_empty() || status.answers().any(|(_, it)| it.is_err());
         if left.passing.is_empty() || is_stuck || began.elapsed() >= patience {
             return left;
         }

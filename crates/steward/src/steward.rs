@@ -140,8 +140,7 @@ impl Steward {
             } else if !set.passed.contains(&region) {
                 let is_over = watch.is_over(at, (set, region), orders);
                 changes.extend(is_over.then_some(Change::Pass(first, region)));
-                self.impasses
-                    .extend(watch.comparison.difference.map(|it| Impasse::Differs(set.kind, it)));
+                self.impasses.extend(watch.comparison.impasse(at, set.kind));
             } else if is_building && lacks_a_shard(at, (set, region)) {
                 changes.push(Change::WithdrawPass(first, region));
             }

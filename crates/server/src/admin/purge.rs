@@ -115,7 +115,8 @@ async fn remains(
     let cluster = admin.cluster();
     if id != cluster.id() {
         return Err(FOREIGN);
-    } else if cluster.purged_through() < through {
+    } else if cluster.purged_through().max(cluster.sets_purged_through()) < through {
+        // A look goes by the sets alone. A node with only stores hears of the end a second late.
         return Ok(Json(Remains::pending("has yet to learn of the last purge")));
     }
     answer(&admin, &look, cluster, (through, false)).await

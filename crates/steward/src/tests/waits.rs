@@ -219,6 +219,45 @@ fn only_a_set_that_can_be_rebuilt_is_replaced_without_a_comparison() {
     }
 }
 
+/// Those copies of the old archive that `is_cold` picks give these digests by turns, for five minutes.
+fn with_cold_copies(
+    is_cold: impl Fn(Peer) -> bool,
+    digests: [Option<StateDigest>; 2],
+) -> (Stewarded, RoleName) {
+    let mut file = ClusterFile::compact(ClusterId(1), &["east"], 3, 4);
+    let old = RoleName::Store(StoreKind::Archive, meridian_model::Shard(0));
+    file.nodes.iter_mut().filter(|it| !it.roles.contains(&old)).for_each(|it| it.roles.push(old));
+    let (mut east, new) = Stewarded::building(&Cluster::new(file).unwrap(), StoreKind::Archive);
+    for digest in digests.into_iter().cycle().take(300) {
+        east.pass(Duration::from_secs(1), &[], |report| {
+            let copies = report.roles.iter_mut().filter(|it| RoleName::from(it.peer) == old);
+            for copy in copies.filter(|it| is_cold(it.peer)) {
+                copy.state_digest = digest.map(|it| (copy.position, it));
+            }
+        });
+    }
+    (east, new)
+}
+
+#[test]
+fn a_copy_that_cannot_be_summed_gives_way_to_another_or_is_named() {
+    for digests in [[None; 2], [Some(StateDigest::Pending), None], [Some(StateDigest::Failed); 2]] {
+        let (east, new) =
+            with_cold_copies(|it| !matches!(it, Peer::Store { copy: 0, .. }), digests);
+        assert_eq!(east.first_serving(StoreKind::Archive), new, "{digests:?}");
+
+        let (mut east, new) = with_cold_copies(|_| true, digests);
+        assert_ne!(east.first_serving(StoreKind::Archive), new);
+        let said = Vec::from_iter(east.steward.impasses.iter().map(ToString::to_string));
+        assert!(said.concat().contains("archive/0 on east"), "{digests:?}: {said:?}");
+        east.pass(Duration::from_secs(10), &[], |_| ());
+        assert_eq!(
+            (east.first_serving(StoreKind::Archive), east.steward.impasses),
+            (new, Vec::new())
+        );
+    }
+}
+
 /// The east loses a shard that it has built, so long before the other regions finish.
 fn lose_a_built_shard(edition: Edition, before: Duration) {
     let file = ClusterFile::compact(ClusterId(1), &["east", "west", "north"], 3, 4);
