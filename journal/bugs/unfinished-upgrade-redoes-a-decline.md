@@ -3,7 +3,7 @@
 **Not fixed.**
 
 ## How it showed
-The developer who gave folds [their rules](../rules-in-the-fold.md) foresaw it, and then tried it. One node of 0.3.0 was started with 0.4.0, and its upgrade was not finished. It declined 50 payments that wrote through a pointer to `_meridian/log`.
+It was foreseen when folds were given [their rules](../rules-in-the-fold.md), and then tried. One node of 0.3.0 was started with 0.4.0, and its upgrade was not finished. It declined 50 payments that wrote through a pointer to `_meridian/log`.
 It was killed, and started with this build. One payment had then taken effect. After `SIGTERM` none had, nor after a kill once the upgrade had been finished.
 
 It needs every node to go from an unfinished 0.4.0 to this build at once. A hub that had [stopped before the others](clean-stop-splits-a-verdict.md), and hears no offer of their verdicts, can do the same. While one node of 0.4.0 answers, this build refuses to start.
