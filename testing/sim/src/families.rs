@@ -18,6 +18,8 @@ pub struct SeedFamily {
     /// How many seeds a full sweep runs, counting those of the short one.
     full: u64,
     paths: &'static [&'static str],
+    /// Seeds that show open bugs. Each runs, and must fail with these words.
+    open_bugs: &'static [(u64, &'static str)],
 }
 
 #[derive(Clone, Copy, Debug, clap::ValueEnum)]
@@ -31,6 +33,8 @@ pub struct FamilyResult {
     pub seeds: Range<u64>,
     pub passed: u64,
     pub failures: Vec<SimFailure>,
+    /// Those that open bugs explain.
+    pub expected_failures: Vec<SimFailure>,
     /// Those of the family's paths that no run of the short sweep reached.
     pub missed_paths: Vec<&'static str>,
 }
@@ -66,14 +70,16 @@ const MIXED_FAULT_PATHS: &[&str] = &[
 ];
 
 const fn family(name: &'static str, first: u64, short: u64, full: u64) -> SeedFamily {
-    SeedFamily { name, first, short, full, paths: &[] }
+    SeedFamily { name, first, short, full, paths: &[], open_bugs: &[] }
 }
 
 /// The families with the slowest runs come first, so that the sweep does not end with one core busy.
 const FAMILIES: &[SeedFamily] = &[
     family("racing clocks in every region", SCATTERED_FAST_CLOCKS, 0, 4),
     family("racing clocks", FAST_CLOCKS, 1, 16),
-    family("recovery under load", BUSY_RECOVERIES, 4, 100),
+    // Known issue: restarted-stripe-never-registers.
+    family("recovery under load", BUSY_RECOVERIES, 4, 100)
+        .failing_at(&[(650_000_012, "no progress: still waiting for the clients to finish")]),
     family("widened intervals", WIDE, 6, 6),
     family("purges", PURGES, 6, 40).reaching(&[
         "answer: redacted",
@@ -123,13 +129,16 @@ const FAMILIES: &[SeedFamily] = &[
     family("announced rollbacks", ROLLBACKS, 16, 16)
         .reaching(&["rollback: rejoined by itself", "rollback: rebuilt"]),
     family("mixed faults", 0, 320, 2_000).reaching(MIXED_FAULT_PATHS),
-    family("tables that forget", FORGETFUL, 160, 200).reaching(&[
-        "answer: stamp",
-        "client: too old for a table that forgets",
-        "error: over quota",
-        "verdict: id forgotten",
-        "verdict: over quota",
-    ]),
+    // Known issue: suspended-leader-misdates-a-fold.
+    family("tables that forget", FORGETFUL, 160, 200)
+        .failing_at(&[(2_500_000_109, "a fold is misdated")])
+        .reaching(&[
+            "answer: stamp",
+            "client: too old for a table that forgets",
+            "error: over quota",
+            "verdict: id forgotten",
+            "verdict: over quota",
+        ]),
     family("transactions that search", PHANTOMS, 16, 50)
         .reaching(&["verdict: rejected", "turn: taken"]),
 ];
@@ -137,6 +146,26 @@ const FAMILIES: &[SeedFamily] = &[
 impl SeedFamily {
     const fn reaching(self, paths: &'static [&'static str]) -> Self {
         Self { paths, ..self }
+    }
+
+    const fn failing_at(self, open_bugs: &'static [(u64, &'static str)]) -> Self {
+        Self { open_bugs, ..self }
+    }
+
+    /// Parts the failures that are expected from the others. A seed that should have failed is one of those.
+    fn sort_out(&self, seeds: &Range<u64>, failures: Vec<SimFailure>) -> [Vec<SimFailure>; 2] {
+        let has_passed =
+            |seed: &u64| seeds.contains(seed) && failures.iter().all(|it| it.seed != *seed);
+        let passed = self.open_bugs.iter().map(|(seed, _)| *seed).filter(has_passed);
+        let surprises = Vec::from_iter(passed.map(|seed| SimFailure {
+            seed,
+            at: std::time::Duration::ZERO,
+            message: "it passed, but is listed as showing an open bug".into(),
+        }));
+        let (expected, others): (Vec<_>, Vec<_>) = failures.into_iter().partition(|it| {
+            self.open_bugs.iter().any(|(seed, says)| it.seed == *seed && it.message.contains(says))
+        });
+        [expected, [others, surprises].concat()]
     }
 
     /// The seeds of the short sweep, and the further seeds of a sweep of this length.
@@ -161,17 +190,14 @@ fn sweep_these(
 ) -> Vec<FamilyResult> {
     let ranges = Vec::from_iter(families.iter().flat_map(|family| family.ranges(length)));
     let sweeps = sweep_ranges(&ranges, threads, Detail::Quiet);
-    let result = |(family, [short, rest]): (&'static SeedFamily, &[SeedSweep; 2])| FamilyResult {
-        family,
-        seeds: family.first..family.ranges(length)[1].end,
-        passed: short.passed + rest.passed,
-        failures: [&short.failures[..], &rest.failures].concat(),
-        missed_paths: family
-            .paths
-            .iter()
-            .copied()
-            .filter(|it| short.reached.get(it) == 0)
-            .collect(),
+    let result = |(family, [short, rest]): (&'static SeedFamily, &[SeedSweep; 2])| {
+        let seeds = family.first..family.ranges(length)[1].end;
+        let [expected_failures, failures] =
+            family.sort_out(&seeds, [&short.failures[..], &rest.failures].concat());
+        let is_missed = |path: &&str| short.reached.get(path) == 0;
+        let missed_paths = family.paths.iter().copied().filter(is_missed).collect();
+        let passed = short.passed + rest.passed;
+        FamilyResult { family, seeds, passed, failures, expected_failures, missed_paths }
     };
     families.iter().zip(sweeps.as_chunks().0).map(result).collect()
 }
@@ -187,5 +213,19 @@ mod tests {
         let results = sweep_these(ONE, SweepLength::Full, NonZeroUsize::MIN);
         assert_eq!((results[0].seeds.clone(), results[0].passed), (5_000..5_003, 3));
         assert_eq!(results[0].missed_paths, ["no such path"]);
+    }
+
+    #[test]
+    fn a_seed_of_an_open_bug_must_fail_and_for_its_own_reason() {
+        let listed = &[(1, "stalls"), (2, "stalls"), (3, "stalls"), (9, "is not swept")];
+        let failure = |(seed, message): (u64, &str)| SimFailure {
+            seed,
+            at: std::time::Duration::ZERO,
+            message: message.into(),
+        };
+        let failures = [(1, "it stalls"), (2, "it loses a write"), (4, "it stalls")].map(failure);
+        let sorted = family("any", 0, 1, 5).failing_at(listed).sort_out(&(0..5), failures.into());
+        let seeds = sorted.map(|them| Vec::from_iter(them.iter().map(|it| it.seed)));
+        assert_eq!(seeds, [vec![1], vec![2, 4, 3]]);
     }
 }

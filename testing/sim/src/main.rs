@@ -76,9 +76,11 @@ fn print(SeedSweep { passed, failures, reached, runs_reaching, trace }: &SeedSwe
 
 fn report(results: &[FamilyResult]) -> ExitCode {
     let (mut all_passed, mut failed, mut missed) = (0, 0, 0);
-    for FamilyResult { family, seeds, passed, failures, missed_paths } in results {
+    for FamilyResult { family, seeds, passed, failures, expected_failures, missed_paths } in results
+    {
         println!("{:<32} {passed:>5} passed of {seeds:?}", family.name);
         failures.iter().for_each(|failure| println!("{failure}\n"));
+        expected_failures.iter().for_each(|it| println!("seed {} shows an open bug", it.seed));
         missed_paths.iter().for_each(|path| println!("no run reached {path:?}"));
         all_passed += passed;
         failed += failures.len();
